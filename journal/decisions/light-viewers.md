@@ -6,7 +6,7 @@
 ## Result
 
 **Both targets are missed.** These runs of `relay-loss.yaml` (8,800 viewers, 93% light) were measured alternately on an idle virtual machine with 32 AMD EPYC CPUs.
-The new code is that before the last two rules below, and before the heap was collected earlier.
+The new code is that before the last three rules below, and before the heap was collected earlier.
 
 | Seed | µs a viewer-second, before / after | Peak KB a viewer | Timers 16 ms late | Verdict |
 |---|---|---|---|---|
@@ -78,8 +78,10 @@ With thousands of viewers, any small bias fails a run. These were found by simul
 | Students' frames, 0.13 / 0.03 (measured) | A batched player reaches a speaker's last picture after the release | The checker cuts a light viewer's tracks at the release, and pictures 20 ms before it |
 | Narrow speakers' audio, 0.008 / 0.000 (seed 65102) | Probably words that a release's provisional stamp cut. It was not reproduced | The same cut |
 | Teacher's audio on bad links, 0.013 / 0.008 (simulated) | A full player's start has holes | A light viewer is owed audio from 700 ms after its first frame |
+| Speakers' audio in an overload, 0.028 / 0.002 (simulated) | A full player starts at its timeout without the speakers, and loses frames near the limit | On a clean link, audio is owed after 300 ms. A speaker's frame must arrive 40 ms before the limit |
 
-*Rejected:* expecting every picture from the first late one without showing it (0.9% frozen in a short run), and hiding a speaker's last 120 ms (1.5% of the frames).
+*Rejected:* expecting every picture from the first late one without showing it (0.9% frozen in a short run), and hiding a speaker's last 120 ms (1.5% of the frames),
+and owing audio from the very first frame (0.03% of the speakers' frames in a run without any miss).
 
 Light viewers are therefore a little worse: in the runs above, 0.73 to 0.88% of the teacher's frames against 0.43 to 0.62 on clean links, and 0.03% of its audio
 against 0.006 to 0.03 on bad ones. **That is within the Musts, but can hide a Goal.** Use `--full-clients` for those. When servers collapsed, the groups

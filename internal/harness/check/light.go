@@ -25,9 +25,8 @@ const (
 // maxReorderedFrameCount is the number of counters before a track's first complete frame that can still get a mark.
 const maxReorderedFrameCount = 64
 
-// lightStartDuration follows a light viewer's first frame before its audio is expected. A full player drops frames for about as long,
-// until it can start without a gap.
-const lightStartDuration = 700 * time.Millisecond
+// A full player drops frames until it can start without a gap. These durations are a little shorter than its timeouts for that.
+const cleanStartDuration, lossyStartDuration = 300 * time.Millisecond, 700 * time.Millisecond
 
 // counterWindow holds which of the 64 counters up to the newest have been added.
 type counterWindow struct {
@@ -83,8 +82,20 @@ func (r *Recorder) JudgeFrame(local, presentAt timeline.Instant, frame *wire.Fra
 	if header.Video {
 		r.videoStart = min(r.videoStart, header.Capture)
 	} else {
-		r.firstAudioTime, r.audioStart = min(r.firstAudioTime, presented), min(r.audioStart, header.Capture.Add(lightStartDuration))
+		r.observeLightAudio(header.Capture, presented)
 	}
+}
+
+// observeLightAudio starts the expected audio at about the frame with which a full player would start.
+func (r *Recorder) observeLightAudio(capture, presented timeline.Instant) {
+	if r.firstAudioTime != timeline.Never {
+		return
+	}
+	startDuration := cleanStartDuration
+	if r.config.Link.isPhone() {
+		startDuration = lossyStartDuration
+	}
+	r.firstAudioTime, r.audioStart = presented, min(r.audioStart, capture.Add(startDuration))
 }
 
 // cutReleasedTracks ends the marks of a light viewer's tracks where event, which is about to be applied, ends their grant. A full player

@@ -22,6 +22,8 @@ const (
 	// A player shows its first picture even if that is late, and a check then expects all later ones. firstPictureLateness makes
 	// a light player miss about twice as many of those as a full one.
 	firstPictureLateness = 3 * maxVideoLateness
+	// lightSpeakerMargin stands for the frames that a full player loses while a speaker's voice waits for others near the limit.
+	lightSpeakerMargin = 2 * wire.AudioFrameDuration
 	// A full player removes at most maxCatchUpRate of delay in a unit of time, by its fast rate and by trimming silence.
 	maxCatchUpRate = 0.5
 	// awaitedFrameCount of the teacher's newest audio frames can still be in time.
@@ -154,8 +156,12 @@ func (p *Player) judgeFrame(now timeline.Instant, frame *wire.Frame) {
 	delay := max(p.classNow.Sub(p.lead.position), voice.stallDelay-time.Duration(float64(classNow.Sub(voice.stalledAt))*maxCatchUpRate))
 	var isInTime bool
 	if frame.IsAudio() {
+		limit := p.goal.Limit
+		if frame.Stream.Slot != class.TeacherSlot {
+			limit -= lightSpeakerMargin
+		}
 		// A voice waits for a missing frame, unless a later one says that it is silent.
-		isInTime = age <= delay || age <= p.goal.Limit && (!frame.Silent || frame.Capture > voice.newestCapture)
+		isInTime = age <= delay || age <= limit && (!frame.Silent || frame.Capture > voice.newestCapture)
 		voice.newestCapture = max(voice.newestCapture, frame.Capture)
 		if isInTime && age > delay && p.hasStarted {
 			voice.stallDelay, voice.stalledAt = age, classNow
