@@ -26,10 +26,10 @@ RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 	$(shell grep -rlE --include='*.go' $(CONCURRENCY_PATTERN) ./client ./internal ./promises ./web/*.go)))))
 # A system test's cluster keeps most of a CPU busy, and the browser tests run beside them.
 SYSTEM_TEST_COUNT = $(shell echo $$(($$(nproc) / 4 + 1)))
-# This package runs both ways, because -short skips its simulations.
-REPLICA_PACKAGE := ./internal/floor/replica
+# These packages run both ways, because -short skips some of their tests.
+SHORTENED_PACKAGES := ./internal/floor/replica ./internal/harness/lecture
 
-.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-memory test-realtime test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-traces bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-race test-system test-simulations test-swarm test-browser test-faults test-memory test-realtime test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-traces bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -51,19 +51,21 @@ dist-files:
 run: build
 	exec $(BINARY) dev $(ARGS)
 
-test: test-unit test-system test-simulations test-swarm test-browser
+test: test-unit test-race test-system test-simulations test-swarm test-browser
 
 # With --jobs the parts run in parallel, but those in real time wait for those that saturate the CPUs. nice is not enough, because
 # the host of a saturated virtual machine suspends its CPUs.
 ifneq ($(filter test,$(MAKECMDGOALS)),)
-test-system test-browser test-faults: | test-unit test-simulations test-swarm
+test-system test-browser test-faults: | test-unit test-race test-simulations test-swarm
 endif
 
 # web-build rewrites the files that these targets embed, so it has to finish first.
-test-unit test-system test-simulations test-faults test-memory web-lint: web-build
+test-unit test-race test-system test-simulations test-faults test-memory web-lint: web-build
 
 test-unit:
-	$(GO_TEST) $(filter-out $(RACE_PACKAGES),$(UNIT_PACKAGES)) $(REPLICA_PACKAGE)
+	$(GO_TEST) $(filter-out $(RACE_PACKAGES),$(UNIT_PACKAGES)) $(SHORTENED_PACKAGES)
+
+test-race:
 	CGO_ENABLED=1 $(GO_TEST) -race -short $(RACE_PACKAGES)
 
 test-system:

@@ -18,8 +18,17 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// skipUnderRaceDetector avoids a crash of Go 1.26's race detector in virtual time (https://github.com/golang/go/issues/78156).
+// The Makefile passes -short only with -race.
+func skipUnderRaceDetector(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs without the race detector")
+	}
+}
+
 // One recorder has the whole recording and falls silent, before or after the gateway has read the index. The other is still copying.
 func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
+	skipUnderRaceDetector(t)
 	const duration = 24 * time.Second
 	captions := recording.NewObject(recording.Key{Class: 1, Track: recording.TrackCaptions}, []byte("WEBVTT\n"))
 	objects := append(generateLecture(duration), captions)
@@ -81,6 +90,7 @@ func TestReadThatTimesOutIsUnavailable(t *testing.T) {
 }
 
 func TestFileWaitsForARecorderThatStallsBriefly(t *testing.T) {
+	skipUnderRaceDetector(t)
 	synctest.Test(t, func(t *testing.T) {
 		objects, name := generateLecture(8*time.Second), getFileName(0, api.FileMain)
 		c := StartCluster(t, objects, nil)
