@@ -16,6 +16,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/admission"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -26,11 +27,13 @@ func TestDatagramsCrossInBothDirections(t *testing.T) {
 		largestPacket.Store(max(largestPacket.Load(), int64(len(datagram))))
 		return true
 	})
-	target, admission := server.issueTicket(getFingerprint(client.certificate))
+	target, ticket := server.issueTicket(getFingerprint(client.certificate))
 	client.dialTarget(target, DialConfig{})
 	dialed, accepted := client.events.expectEvent(t, eventOpen), server.events.expectEvent(t, eventOpen)
-	if dialed.peer != nil || *accepted.peer != admission.Identity {
-		t.Fatalf("peers are %v and %v, expected nil and %v", dialed.peer, accepted.peer, admission.Identity)
+	expectedPeer := ticket.Identity
+	expectedPeer.Prefix = admission.GetPrefix(netip.MustParseAddr("127.0.0.1"))
+	if dialed.peer != nil || *accepted.peer != expectedPeer {
+		t.Fatalf("peers are %v and %v, expected nil and %v", dialed.peer, accepted.peer, expectedPeer)
 	}
 
 	// Runs that end by a shorter size, by a longer one, and by the limits of a message and the arena.
