@@ -121,7 +121,7 @@ bench-dense: build
 bench-clean: build
 	bin/classroom-bench capacity scenarios/bench-clean.yaml $(ARGS)
 
-# T22: a class of 250,000 in floor control. It needs 24 CPUs, or `ARGS=--runs=storms,failover`.
+# T22: a class of 250,000 in floor control. It needs 24 CPUs, or `ARGS=--runs=storms,failover,overload`.
 bench-floor: build
 	bin/classroom-bench floor $(ARGS)
 

@@ -49,10 +49,71 @@ transmissions for each hand, and strokes of 2.6 s; the test now requires under 1
   leader more than the batches did. That was the largest single gain.
 - The leader cannot see a backlog in its sockets, so its own measurement is not enough. The workers' round trips cover that case.
 - A fixed prior for the state machine's speed made a slow machine look twice as fast as it was. It now fades as the machine gets busy.
-- After an outage, the round trip of the batch that had waited delayed the next one by half as long again. A review found it, and a test now covers it.
+- After an outage, the round trip of the batch that had waited delayed the next one by half as long again. Rereading the code found it, and a test now covers it.
+- The first version divided by zero if a batch arrived in a process's first 200 ms. Every simulated clock starts at one hour, so only a system test found it.
+- It also slowed the probes of a small class's worker during an outage, and the promise checker saw hands wait for up to 0.9 s after a partition had healed. The slowdown now follows the credit.
 - Ticks overtake a storm too, so an overload revealed a quiz with 6,440 of 18,000 timely answers (simulated). A tick now names the classes with a backlog, and their reveals wait.
 - The join storm delayed strokes most, even at a low rate. All workers sent their first report of visits one second into the wave. A jitter lowered the strokes' growth from 151 and 181 ms
   to 79 and 86 ms (measured with 40,000 students on five shared CPUs).
+
+## Results
+
+Measured with `classroom-bench floor` on a virtual machine with 32 AMD EPYC CPUs and nothing else, on new seeds: 250,000 students, 50,000 requests a second, regions 70 ms apart,
+and two CPUs for each floor node. *Before* is `14e2fbae`, which has this benchmark and the new quiz rules, but still sends and repeats requests as `35f0f1e9` does. Its runs alternated with those of the first version, `9b73eead`. The final
+version, `2a4db09c`, ran later. Each cell has the worst of the four storms, in ms. *Taken* is the CPU time that the host withheld during that turn of the benchmark, which for the final version also covers its other runs.
+
+| Version | Taken, s | p99 | Growth for other classes | Growth for strokes | Elections | T22 |
+|---|---|---|---|---|---|---|
+| Before | 63 | 18,649 | 16,479 | 18,978 | 19 | Fails |
+| Before | 91 | 471 | 173 | 396 | 0 | Fails |
+| Before, with `--cpu-share 0.5` | 5 | 24,502 of 250,000 joins in a minute | | | | Fails |
+| First version | 0 | 299 | below 0 | 81 | 0 | Passes |
+| First version | 1 | 387 | below 0 | **107** | 0 | Fails |
+| First version | 2 | 298 | below 0 | 54 | 0 | Passes |
+| Final | 106 | **740** | **94** | **217** | 0 | Fails |
+| Final | 2 | 314 | 31 | 62 | 0 | Passes |
+| Final | 9 | 335 | 34 | 72 | 0 | Passes |
+
+The first six rows have the baseline that was too kind. The old version was never run at full size on a quiet host with whole CPUs, so this table shows how it fails under stolen
+CPU time, and not that it always fails. With about as much taken, the final version missed its limits but did not collapse. On five shared CPUs, the old version did not finish
+the joins of even 20,000 students through 900 workers within a minute, and the first version answered all storms of 250,000, at a p99 of 0.9 to 4.1 s.
+
+| With the leader killed in a storm | Writes resume, ms | Slowest request, ms | p99 from then on, ms |
+|---|---|---|---|
+| Three runs of the final version | 576, 625, 679 | 748, 768, 894 | 407, 387, **502** |
+
+![Throughput and p99 against the offered load, with one CPU for each floor node](../measurements/floor-load.svg)
+
+The plot is `--runs overload --floor-cpus 1`, with steps of 3 s, or 4 s for the first version. The old version had only 40,000 students, so that its join storm could finish. It sustained 17,000 hands
+a second, and had three elections. The final version passed both of its runs, but it counts as sustaining only 47,000, because the step at 70,000 had a p99 of 532 and 573 ms, probably from a
+snapshot on the same CPU. Three times that rate did not saturate it. The first version's run shows a real overload: it sustained 119,000, and at 356,000 it answered 220,000 a second, which was its peak, without an election.
+
+Four CPUs give a floor node 3.9 times the rate of one, and 392,000 hands a second in nine shards (one run). `hand-raise-storm.yaml` passed on one new seed on real processes, with a p99 of 120, 350, 380
+and 425 ms on clean, fair, poor and bad links. The last is 524 ms without the checker's excuses.
+
+**The Goal is missed.** With 1,000,000 answers in 2 s and four CPUs for each node, the first version had a p99 of 1.5 s, without an election (one run). That is about 290,000 a second.
+The state machine alone takes 1.9 µs for a hand in a class of a million (`BenchmarkStormBatch` with batches of 60, on a Xeon), a third of it for the lookup of the member. The Goal needs under 2 µs for everything on that
+goroutine, so the next step is to decode entries and find members on other goroutines.
+
+## Cost
+
+| For each answer, with the other classes' and the strokes' share | Before | Now | Limit (estimated) |
+|---|---|---|---|
+| Leader's CPU time, µs | 37 and 57 | 20 to 25 | 6 |
+| Follower's CPU time, µs | 17 and 33 | 11 to 13 | 1 |
+| Bytes that the leader writes to sockets and files | 734 and 1,558 | 493 | About 100 |
+
+The leader's limit is a read and a write on a TLS connection for each batch of six, about 30 µs, plus 0.4 µs for a request's four SHA-256 blocks and 0.5 µs for its cache misses.
+The bytes' limit is 12 for each of four followers and the log, and the reply. **The aim of twice the limit is missed,** by a factor of two at the leader and of five at a follower. In a profile
+at full size, the leader spent 22% on sockets and TLS, 18% on decoding and verifying, 18% on applying, 13% in Raft's loop, and most of the rest on snapshots, Pebble's compactions and the collector.
+
+| What stands in the way | Why it was left |
+|---|---|
+| A packed request has about 60 bytes, of which 49 are the user ID, the name and the session | A short handle needs a numbering of members that all replicas share, which is a change of the snapshots, and relays must learn it |
+| One signature check for each request, 1.9 µs with its decoding | One check for each batch would let a stolen relay invent its students' requests |
+| Each batch is a log entry, with a CBOR header and `Conditions` | Joining a round's batches would save about a tenth (estimated) |
+| A snapshot encodes every changed member as CBOR, about 0.7 s for 250,000 | A burst now defers it until the log is three times the threshold |
+| The state machine's goroutine still encodes replies | A packed result takes 0.14 µs, so a handover would cost about as much as it saves |
 
 ## The teacher's side
 
@@ -69,6 +130,7 @@ equivalent under the new rules.
 ## Not done
 
 - **The run on many machines.** The question for it is whether T22 holds with real relays and with hosts that take CPUs away.
+- **T8 at full size on two more seeds,** and the overload run on a third.
 - **Merging batches in relays or hubs.** No measurement called for it at T22. It is the only way to lower the cost of the sockets further.
 - **A reader that is 16 times slower** delays strokes by over a second at the start of a storm (simulated), because even one batch of each worker takes 360 ms.
 - **A slow majority or a narrow link between replicas** is bounded only by the 250 ms of uncommitted work, which a stroke can wait behind.
