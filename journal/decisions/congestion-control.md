@@ -95,6 +95,51 @@ What went wrong on the way:
 - **Simultaneous downloads on separate links** looked like one bottleneck, and video returned only after 10 s. A queue of over 500 ms now
   is no mark, because the windows have stopped the video behind it, and the level returns quickly.
 
+## Results
+
+T27 was measured on real processes, on a machine that ran other work. The limit is 99.9% of the audio at a load of 1.1.
+
+| Scenario | Seed | Audio on time | Offered load |
+|---|---|---|---|
+| `shared-link.yaml`, before | | 92.4% | 5.0 |
+| `shared-link.yaml` | 701 | 99.978% | 0.77 |
+| `shared-link.yaml` | 702 | 99.991% | 0.79 |
+| `shared-link.yaml` | 703 | 99.999% | 0.82 |
+| `relay-egress.yaml` | 704 | 100% | 0.93 |
+
+On seed 701, 1.8% of the generator's timers were late. The students behind the line had frozen video for 30 to 36% of the time, and the others never.
+
+Eight variants were then simulated with 50 students on the new seeds 801 and 802: queues of 20, 100, 300 and 1,000 ms, a policer, lossy Wi-Fi
+for everyone, a line that is full from the start, and the egress. Fifteen of the sixteen runs pass. The line that is full from the start
+missed on seed 802, with 99.71% and a load of 1.104. Four variants with 200 students on seed 803 had at least 99.9% over all students, at loads of 0.86 to 0.92.
+Behind the egress, the fair links alone had 99.77%, and the poor ones 99.82%.
+
+T28's frozen time is met on both halves of the traces, and **its audio is missed on both**: by 0.49 points on the tuning half, and by 0.03 on the
+held-out half. [Performance](../../docs/performance.md#shared-and-recorded-links) has the table. Most of the gap is on `wifi-restaurant-8` and
+`verizon-evdo-a`. The following changes were tried last, on one or two links each, and none was kept. `verizon-evdo-a` is in the held-out
+half, so that half is no longer unseen for further work.
+
+| Change | Gain in points of audio | Cost |
+|---|---|---|
+| Audio is skipped behind a known queue of 0.6 or 1 s | 0 or 0.1 | |
+| The low audio layer from a stall of 300 ms | −0.3 | |
+| The lowest layer continues only above 200 kbit/s | 0.35 | 1.6 points of frozen time |
+| At most 8 KB in flight | 1 on `wifi-restaurant-8` | 2.5 points of frozen time on `att-lte-2016` |
+| No top layer after a stall of 1.2 s | 1.2 on `wifi-restaurant-8` | The mean layer fell by 39% |
+
+The costs are these:
+
+- **CPU time.** `BenchmarkViewerTick` rose from 3,986, 4,300 and 4,375 ns to 4,429, 5,069 and 4,826 ns, which is 10 to 18%. The three alternating pairs were measured on
+  a busy machine. The benchmark sends nothing to the kernel, and it includes the scripted viewer, which now answers requests for immediate acknowledgements. It has not been profiled.
+- **Bytes.** On four seeds of `lossy-phones.yaml`, an early version of the window changed T18 by at most 0.001 in each link class, and left T1, T2 and T3 as they were.
+- **Links that vary.** With that version, `varying-links.yaml` failed the same rows as before, and its bad links were slightly worse in T5 and T6. The threshold of a stall on
+  lossy links was then raised to 600 ms. The full suites of the reference scenarios have not been run on the final version.
+
+## A path with a small MTU
+
+A session that keeps losing its large datagrams while small ones arrive sends each large one in two halves (`stream/halves.go`).
+In Chromium behind an MTU of 1,200 bytes, a student was measured to get 457 pictures in 30 s, against fewer than 20 before.
+
 ## What remains
 
 - A group is one worker's view. A school whose students are spread over many workers has small groups, which need stronger evidence, and
