@@ -15,6 +15,7 @@ type Modules = typeof import("../src/page/link") &
   typeof import("../src/replay/source");
 
 Object.defineProperty(globalThis, "navigator", { value: {}, configurable: true });
+Object.assign(globalThis, { classroomAssets: { baseUrl: "http://gateway.test/", loadedUrls: {} } });
 // Node cannot import the page's .webmanifest file.
 const { outputFiles } = await build({
   stdin: {
