@@ -16,8 +16,8 @@ const (
 	controlPeriod = 100 * time.Millisecond
 	// averageWeight averages the load over about a second. Each period has that weight whatever its length, so a stall counts once.
 	averageWeight = 0.1
-	// lagTimeConstant exceeds a garbage collection on a worker's own CPU.
-	lagTimeConstant = 2 * time.Second
+	// lagTimeConstant is several times a garbage collection on a full worker's own CPU.
+	lagTimeConstant = 4 * time.Second
 	// A visit that is at most relaxedLag late counts as on time, because a worker wakes only once in each WakeInterval.
 	relaxedLag = WakeInterval
 	// A worker that is backlogLag late for backlogTimeout, a keyframe interval, has more video than it can send.

@@ -24,7 +24,7 @@ func (n *loadedNetwork) GetLoad() link.Load                             { return
 func (n *loadedNetwork) SetHandshakePolicy(policy link.HandshakePolicy) { n.policy = policy }
 
 func TestFullServerAdmitsRefusesAndSuspendsByItsLoadAndLag(t *testing.T) {
-	const servedCount, period = 1000, 2 * time.Second
+	const servedCount, period = 1000, lagTimeConstant
 	const shortLag, longLag = 100 * time.Millisecond, 400 * time.Millisecond
 	for name, test := range map[string]struct {
 		// Each idle share and lag applies to every second period.
@@ -36,11 +36,12 @@ func TestFullServerAdmitsRefusesAndSuspendsByItsLoadAndLag(t *testing.T) {
 		expectedPolicy link.HandshakePolicy
 	}{
 		"room": {
-			idleShares: [2]float64{0.2, 0.2}, waitingCount: 1000, expectedChange: 1, expectedPolicy: link.RefuseStandbyHandshakes,
+			idleShares: [2]float64{0.2, 0.2}, waitingCount: 1000, expectedChange: 1, expectedPolicy: link.AdmitAllHandshakes,
 		},
-		"varying idle time": {idleShares: [2]float64{0, 0.2}, waitingCount: 1000, expectedPolicy: link.RefuseStandbyHandshakes},
+		"varying idle time": {idleShares: [2]float64{0, 0.2}, waitingCount: 200, expectedPolicy: link.RefuseStandbyHandshakes},
+		"long list":         {waitingCount: 300, expectedPolicy: link.RefuseHandshakes},
 		"audio before handshake": {
-			handshakeWait: time.Second, waitingCount: 1000, expectedChange: 1, expectedPolicy: link.RefuseStandbyHandshakes,
+			handshakeWait: time.Second, waitingCount: 1000, expectedChange: 1, expectedPolicy: link.AdmitAllHandshakes,
 		},
 		"stalls": {
 			lags: [2]time.Duration{longLag / 2, 0}, waitingCount: 1, expectedPolicy: link.RefuseStandbyHandshakes,

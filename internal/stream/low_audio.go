@@ -3,6 +3,7 @@ package stream
 import (
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // fullStageAudioCapacity carries the full layers of three voices on a lossy stage link, beside their video. The stage has
@@ -19,6 +20,9 @@ func (s *Session) NeedsLowAudio(now timeline.Instant) bool {
 	case s.Policy.IsPublisher:
 		return capacity < MinVideoCapacity || s.IsUplinkTooSmall()
 	case s.Path.IsShared() && capacity < MinVideoCapacity, s.Path.PeakQueue.GetDelay(now) > maxFullAudioStall:
+		return true
+	case s.Policy.LongTick == wire.MinimalTick:
+		// The minimal service lacks CPU time instead, and half of the bytes are half of the datagrams.
 		return true
 	case s.Policy.IsUrgent:
 		return capacity < fullStageAudioCapacity && s.IsLossy()

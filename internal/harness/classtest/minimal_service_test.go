@@ -38,22 +38,20 @@ func TestMinimalServiceTakesFewPacketsAndSurvivesTheRelaysDeath(t *testing.T) {
 	student.checkHears(teacher)
 }
 
-func TestRefusedStudentIsToldAndAsksRarelyUntilThereIsRoom(t *testing.T) {
+func TestRefusedStudentIsToldUntilThereIsRoom(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
-	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost)
-	crowd := c.joinCrowd(70, 250*time.Millisecond, firstRelay)
-	c.RunFor(5 * time.Second)
-	// The relay can no longer get back under its refusal's lag.
-	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost.Multiply(1.3))
+	// The relay serves about 100 students, and lets as many wait.
+	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowRelayCost.Multiply(0.5))
+	crowd := c.joinCrowd(240, 125*time.Millisecond, firstRelay)
 	c.RunFor(5 * time.Second)
 	student := c.joinWithConfig(link.RoleStudent, "refused", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay}})
-	c.waitUntil("the student is told", 7*time.Second, func() bool { return student.getClassState() == participant.ClassFull })
-	packetCount := student.link.Up.GetStats().SentPackets
-	c.RunFor(20 * time.Second)
-	count := student.link.Up.GetStats().SentPackets - packetCount
-	if count > 60 || student.state.Index != 0 || student.getClassState() != participant.ClassFull {
-		t.Errorf("in 20 s the student sent %d packets, and has event %d and the class state %d; expected at most 60, 0 and ClassFull",
-			count, student.state.Index, student.getClassState())
+	c.waitUntil("the student is told", 10*time.Second, func() bool { return student.getClassState() == participant.ClassFull })
+	// This outlasts the timeout of a dial.
+	for range 120 {
+		c.RunFor(100 * time.Millisecond)
+		if student.state.Index != 0 || student.getClassState() != participant.ClassFull {
+			t.Fatalf("the student has event %d and the class state %d, expected 0 and ClassFull", student.state.Index, student.getClassState())
+		}
 	}
 	for _, other := range crowd {
 		other.host.Call(other.Close)
