@@ -84,7 +84,7 @@ func (s *Selector) isTrialFutile() bool {
 }
 
 // isStandbyUnaffordable reports whether the primary works, but has no CPU time for video. The other relays most likely have none either,
-// and a standby costs one a handshake and a fifth of a listener. A move still tries them, with its backoff.
+// and a standby costs one a handshake and a fifth of a listener. The gateways know their loads, and start a move to one with room.
 func (s *Selector) isStandbyUnaffordable() bool {
 	return s.conditions.HasMinimalService && s.failingSince == 0 && s.primary.defects == 0 &&
 		!s.primary.observed.Heartbeat.MayLackEvents()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
 )
 
 func TestViewerMovesToAFullRelayOnlyForALastingFaultOfThePrimary(t *testing.T) {
@@ -189,5 +190,38 @@ func TestPrimaryThatMissesHeartbeatsBeforeItIsFullIsNotDown(t *testing.T) {
 	n.nodes[1].state.IsFull = true
 	if n.runFor(100 * time.Millisecond); !n.IsPrimaryFull() {
 		t.Errorf("the primary has the defects %b, expected isFull without isDown", n.GetPrimary().defects)
+	}
+}
+
+// newJoiner returns a viewer who is about to dial the first of three relays.
+func newJoiner(t *testing.T) *fakeNetwork {
+	n := newNetwork(t, Config{TreeParentCount: 2})
+	for node := link.NodeID(1); node <= 3; node++ {
+		n.addNode(Candidate{Address: link.Address{Node: node}})
+	}
+	return n
+}
+
+func TestViewerWithTheMinimalServiceDialsOnlyWhenItIsAskedToMove(t *testing.T) {
+	n := newJoiner(t)
+	n.nodes[1].state.IsOverloaded, n.policy.HasMinimalService = true, true
+	n.runFor(2 * time.Minute)
+	if dialCount := n.nodes[2].dialCount + n.nodes[3].dialCount; dialCount != 0 {
+		t.Errorf("the other relays were dialed %d times, expected 0", dialCount)
+	}
+	n.StartMove(n.now)
+	if n.runFor(2 * time.Second); n.GetPrimary().Address.Node == 1 {
+		t.Error("the primary is still relay 1 after StartMove")
+	}
+}
+
+func TestJoinerWaitsInOneRelaysQueue(t *testing.T) {
+	n := newJoiner(t)
+	for _, node := range n.nodes {
+		node.handshakeDuration = 2500 * time.Millisecond
+	}
+	if n.runFor(2 * time.Second); len(n.GetParents()) != 1 || n.nodes[2].dialCount+n.nodes[3].dialCount != 1 {
+		t.Errorf("%d dials are left after %d and %d of the other relays, expected 1 after one in all",
+			len(n.GetParents()), n.nodes[2].dialCount, n.nodes[3].dialCount)
 	}
 }

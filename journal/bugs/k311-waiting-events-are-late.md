@@ -19,3 +19,5 @@ In the simulated traces, what remains is a tick of up to 2 s, until the relay ha
 **Cost.** A waiting student is sent 2.2 datagrams a second in place of 1.7 at 20% loss, and 2.7 in place of 1.8 at 40%. A clean link gets no more, but each send causes a further visit without one.
 
 **Test.** `TestWaitingStudentsOnLossyLinksGetEventsInTime` requires under 4 s, and marks the promised 2 s as an expected failure.
+
+**Closed** by the [overload controller](../decisions/overload-controller.md). The tick is now at most 960 ms, or 640 ms on a lossy link, and a repair follows every 160 ms. The test requires the promised 2 s.

@@ -20,3 +20,6 @@ tried, because it cannot tell them from students who have moved for good, and th
 
 **Tests.** `TestWaitingViewerReturnsOnceItsFormerRelayRecovers`, `TestWaitingViewerClosesAFormerRelayThatDrains` (a defect of the first fix, found by a model-run review),
 `TestSuspensionSparesAStudentWhoHasReturnedFromAFailover`, and the expected failure `TestServedStudentsKeepTheirServiceAtAFullRelayThatWasCutOff`.
+
+**Closed** with the [overload controller](../decisions/overload-controller.md). Two causes remained. A student who was briefly served at the other relay closed the former one, and lost the reservation.
+And a full relay that reads its input late looked like a queue on the student's own link, which forbids a trial. With both fixed, no served student waited in 30 simulated variations of the test.
