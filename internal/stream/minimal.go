@@ -44,3 +44,10 @@ func (s *Session) GetRepairDeadline(interval time.Duration) timeline.Instant {
 	}
 	return timeline.Never
 }
+
+// QueueAudioBundle is QueueChunk for several audio frames, which a wire.AudioContext has encoded from its zero value on.
+func (s *Session) QueueAudioBundle(queueID QueueID, chunks []byte, origin timeline.Instant) {
+	if items := &s.queues[queueID].items; s.QueueChunk(queueID, chunks, origin) {
+		items.At(items.End() - 1).isBundle = true
+	}
+}

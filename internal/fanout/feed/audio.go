@@ -51,6 +51,10 @@ func (f *Feed) selectAudioChunk(now timeline.Instant, frame *entry) []byte {
 }
 
 func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, queueID stream.QueueID) {
+	if f.canBundleAudio(cursor) {
+		f.queueAudioBundles(now, cursor, queueID)
+		return
+	}
 	audio := &f.buffer.audio
 	for cursor.index = audio.ClampIndex(cursor.index); cursor.index != audio.End(); cursor.index++ {
 		frame := audio.At(cursor.index)
