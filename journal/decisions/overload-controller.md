@@ -41,7 +41,17 @@ constant and the share of a suspension, and precede the window for each connecti
 - **`overload.yaml` misses T21,** although it serves three times as many. A relay of one CPU has 119 µs for each viewer-second there, against 166 at the small relays, whose fixed costs lower their capacity with video.
   That is about what a listener costs. Some waited beyond the 4 s, and in one run the listeners fell from 14,000 to 9,800, which looks like a suspension. One student lacked one event in that run, as did up to four under the old rules.
 
-PLOT
+![On-time listeners against load](overload-goodput.svg)
+
+`experiments/overload-goodput.py` gives each point. The ideal is the most listeners that any run served for 4 s. The hollow points are of the final code, with the seed 6421, on a crowded machine:
+400, 800, 2,959 and 1,342 listeners of 400, 800, 4,800 and 8,000 viewers. **At ten times that is 42% of the ideal, against a goal of 90%,** and 98 events were missing.
+17% of the generator's timers were late in that run, so the cause is not known. The refused students' checks are the likely one.
+
+## Bundles
+
+Clean listeners share encoded bundles of up to 250 bytes (`feed/bundles.go`), which a session queues and repairs as one item. In one profile each, the work for frames fell from 26% to 19% of the relay's time,
+while the kernel's sends rose from 17% to 21%. That is about a tenth of a listener's cost (measured, with 6 to 17% of the CPU time stolen by the host). They came after the table above, and **`overload.yaml` has not run with them.**
+Lossy links get none, because the newer frames of a bundle would lose attempts.
 
 ## Waiting against refusal
 
@@ -78,9 +88,9 @@ All on the small relays with 2,400 viewers and a crowded machine, one run each, 
 
 ## Next
 
-In a profile with two voices, a listener's time was 22% kernel sends, 26% receiving, 8% cache misses, and about 16% work for each frame.
+In a profile with two voices, before the bundles, a listener's time was 22% kernel sends, 26% receiving, 8% cache misses, and about 16% work for each frame.
 
-1. Shared bundles of frames would save most of that 16%. An earlier prototype had them. They were left out because the scheduler and the audio layers were being rewritten.
+1. Run `overload.yaml` and `overload-four-times.yaml` on steady CPUs. The latter has never run.
 2. A clean link could acknowledge every second batch, which is about 5%. The standbys of the first third of the viewers take 7% (both estimated).
 3. A handshake costs 1.2 ms and most of the garbage. A collection on a worker's own CPU is the main source of lag.
 4. Lossy links could keep their ticks while the worker is late, for T1 at four times.
