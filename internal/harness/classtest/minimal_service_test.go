@@ -50,7 +50,8 @@ func TestRefusedStudentIsToldUntilThereIsRoom(t *testing.T) {
 	for range 120 {
 		c.RunFor(100 * time.Millisecond)
 		if student.state.Index != 0 || student.getClassState() != participant.ClassFull {
-			t.Fatalf("the student has event %d and the class state %d, expected 0 and ClassFull", student.state.Index, student.getClassState())
+			t.Fatalf("the student has event %d and the class state %d, expected 0 and ClassFull",
+				student.state.Index, student.getClassState())
 		}
 	}
 	for _, other := range crowd {
