@@ -131,9 +131,23 @@ The costs are these:
 
 - **CPU time.** `BenchmarkViewerTick` rose from 3,986, 4,300 and 4,375 ns to 4,429, 5,069 and 4,826 ns, which is 10 to 18%. The three alternating pairs were measured on
   a busy machine. The benchmark sends nothing to the kernel, and it includes the scripted viewer, which now answers requests for immediate acknowledgements. It has not been profiled.
-- **Bytes.** On four seeds of `lossy-phones.yaml`, an early version of the window changed T18 by at most 0.001 in each link class, and left T1, T2 and T3 as they were.
-- **Links that vary.** With that version, `varying-links.yaml` failed the same rows as before, and its bad links were slightly worse in T5 and T6. The threshold of a stall on
-  lossy links was then raised to 600 ms. The full suites of the reference scenarios have not been run on the final version.
+- **Speakers on links that vary.** This is a regression, which was found after the change had been merged. The table below has it.
+
+The following figures are from seeds 1 to 4 of each scenario, for the bad link class. They include the low audio layer. The reference scenarios' full suites have not been run.
+
+| Scenario | Row | Before | After |
+|---|---|---|---|
+| `lossy-phones.yaml` | T1, the teacher's audio | 99.993% | 99.997% |
+| | T2, the teacher's frozen video | 1.40% | 0.54% |
+| | T18, bytes per byte of media | 2.10 | 2.08 |
+| `varying-links.yaml` | T2, the teacher's frozen video | 2.14% | 0.79% |
+| | T18, bytes per byte of media | 2.28 | 2.24 |
+| | T2, a speaker's video on time, at a clean viewer | 89.4% | **84.4%** |
+| | T2, a speaker's frozen video, at a clean viewer | 7.0% | **11.2%**, over the limit of 10% |
+| | T6, handoffs without a gap | 90.7% | **89.0%** |
+| | Failing rows | 15 | **19** |
+
+An early version of the window had 89.3% of a speaker's video on time, so a later rule causes the loss.
 
 ## A path with a small MTU
 
