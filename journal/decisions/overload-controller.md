@@ -37,6 +37,7 @@ constant and the share of a suspension, and precede the window for each connecti
 | `overload.yaml`: two relays of one CPU, three times | 16,800 | 4,371, 4,589, 5,064 | **14,038, 11,520, 15,936** |
 
 - `slow-machines.yaml` meets T29 (a) on all three seeds. Its bad links had 99.99, 99.86 and 99.87% during the fault.
+  The final code on four shared CPUs passed it with the seeds 64201 and 64202, **and failed with 64203:** 99.6% of all audio was on time during the fault, but 98.6 to 99.5% on lossy links, which the file limits separately.
 - The small relays meet T21 at three times. At four times no event was missing, against 0, 402 and 400, but admitted viewers on bad links had 99.28, 99.25 and 99.84%, **which misses T1.**
 - **`overload.yaml` misses T21,** although it serves three times as many. A relay of one CPU has 119 µs for each viewer-second there, against 166 at the small relays, whose fixed costs lower their capacity with video.
   That is about what a listener costs. Some waited beyond the 4 s, and in one run the listeners fell from 14,000 to 9,800, which looks like a suspension. One student lacked one event in that run, as did up to four under the old rules.
