@@ -20,7 +20,7 @@ type processFlags struct {
 	NoGRO                bool   `help:"Receive without UDP_GRO, which raises the servers' cost on loopback." name:"no-gro"`
 	SharedSockets        bool   `help:"Share one socket in each event loop, to save CPU time. The servers must be on 127.0.0.0/8."`
 	ExactClients         bool   `help:"Run every viewer as a real client runs, without batches. This takes more CPU time."`
-	FullClients          bool   `help:"Give every viewer a player, instead of a sample. This takes about twice the CPU time."`
+	FullClients          bool   `help:"Give every viewer a player, instead of a sample. This takes more CPU time and memory."`
 	PrioritizeGenerators bool   `help:"Schedule the generators ahead of the servers on shared CPUs. It needs CAP_SYS_NICE."`
 }
 

@@ -14,7 +14,16 @@ The new code is that before the last three rules below, and before the heap was 
 | 65102 | 1,384 / 1,145 | 459 / 402 | 1.2 / 0.52% | Passed / inconclusive (a comparison of light viewers) |
 | 65103 | 1,297 / 1,058 | 442 / 386 | 0.74 / 0.16% | Passed / passed |
 
-The medians' ratio is **0.80** for the CPU time.
+The medians' ratio is 0.80 for the CPU time. The final code was measured in the same way:
+
+| Seed | µs a viewer-second, before / after | Peak KB a viewer | Timers 16 ms late | Verdict |
+|---|---|---|---|---|
+| 65201 | 1,419 / 1,223 | 482 / 315 | 3.8 / 0.80% | Passed / passed |
+| 65202 | 1,345 / 1,157 | 453 / 363 | 0.97 / 0.42% | Passed / inconclusive (T13's rows of speakers) |
+| 65203 | 1,383 / 1,230 | 457 / 415 | 1.1 / 0.88% | Passed / passed |
+
+That is **0.88** of the CPU time and **0.79** of the memory, and no comparison of light viewers failed. Between the two series, the heap's threshold fell from 2 to 1.5 times the live size, the buffer pool from
+8 to 2 MB for each size, and the client got a low audio layer and new congestion control. Which of those cost the 8 points was not measured. Try the old threshold and pool first.
 
 ## Design
 
@@ -84,7 +93,8 @@ With thousands of viewers, any small bias fails a run. These were found by simul
 and owing audio from the very first frame (0.03% of the speakers' frames in a run without any miss).
 
 Light viewers are therefore a little worse: in the runs above, 0.73 to 0.88% of the teacher's frames against 0.43 to 0.62 on clean links, and 0.03% of its audio
-against 0.006 to 0.03 on bad ones. **That is within the Musts, but can hide a Goal.** Use `--full-clients` for those. When servers collapsed, the groups
+against 0.006 to 0.03 on bad ones. **That can hide a Goal, and can fail a Must of the speakers that full viewers narrowly meet.** In the final series, clean light viewers had 2.4% of
+the students' video frozen against 0.9% (seed 65201), and missed 0.27% of narrow speakers' audio against 0.11% (seed 65202, which failed such rows). Confirm those with `--full-clients`. When servers collapsed, the groups
 agreed: 10.4% of the audio in both, and 24.2 against 23.5% frozen (one run).
 
 The comparison has not run with more than 8,800 viewers. At 400,000 its margins are a fifth to a seventh as wide, and it may find another bias.

@@ -64,7 +64,7 @@ type Options struct {
 	SharedSockets bool
 	// ExactClients runs every viewer as a real client runs. Otherwise impair.Batcher runs most, with participant.Config.CoalescesFrames.
 	ExactClients bool
-	// FullClients gives every viewer a player, as ExactClients does too. That takes about twice the CPU time. Set it to measure the rows
+	// FullClients gives every viewer a player, as ExactClients does too. That takes more CPU time and memory. Set it to measure the rows
 	// of delay, drift and joins on all viewers instead of a sample (journal/decisions/light-viewers.md).
 	FullClients bool
 	// PrioritizeGenerators makes the servers wait in a burst that fills the CPUs, which cut the late timers to a sixth.
