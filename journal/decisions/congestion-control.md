@@ -147,7 +147,8 @@ The following figures are from seeds 1 to 4 of each scenario, for the bad link c
 | | T6, handoffs without a gap | 90.7% | **89.0%** |
 | | Failing rows | 15 | **19** |
 
-An early version of the window had 89.3% of a speaker's video on time, so a later rule causes the loss.
+An early version of the window had 89.3% of a speaker's video on time. The cause is not known. Removing the window from publishers, or the detection
+of a policer from runs of losses, leaves the figures unchanged. The next suspects are the halves, the stall rules, and the low audio layer, which also uses a speaker's uplink.
 
 ## A path with a small MTU
 
