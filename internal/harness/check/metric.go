@@ -304,8 +304,8 @@ var metrics = [metricCount]metric{
 		metric{sampling: perPair, grouping: byPair, kinds: lossyLinks, reportOnly: true}),
 	metricNarrowStageAudio: makeShare("T5", "narrow_stage_audio_on_time", linkLimits{99, 99, 98, 95},
 		metric{sampling: perPair, grouping: byWorseLink, kinds: narrowLinks}),
-	metricNarrowStageDelay: makeQuantile("T5", "narrow_stage_delay_p50", 0.5, 500,
-		metric{goal: repeatLimit(300), sampling: perPair, grouping: byWorseLink, kinds: narrowLinks}),
+	metricNarrowStageDelay: makeQuantile("T5", "narrow_stage_delay_p50", 0.5, 300,
+		metric{sampling: perPair, grouping: byWorseLink, kinds: narrowLinks}),
 
 	metricDoubledFrames:      {target: "T6", name: "doubled_frames", isSafety: true},
 	metricOwnVoice:           {target: "T6", name: "own_voice_frames", isSafety: true},

@@ -2,8 +2,12 @@ package sim_test
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
+	"time"
 
+	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim"
 )
@@ -52,5 +56,20 @@ func TestLowAudioLayerLeavesRoomForPagesStrokesAndVideo(t *testing.T) {
 			plan := scenario.Expand(loaded)
 			expectVerdictsPass(t, plan, runPlan(t, plan, sim.Options{}))
 		})
+	}
+}
+
+func TestNarrowStageHasTheDelayThatItsVoicesAllow(t *testing.T) {
+	t.Parallel()
+	for lowBitrate, expectedMs := range map[int]float64{12_000: 285, 0: 470} {
+		loaded := loadPlan(t, "../../../scenarios/narrow-stage.yaml").Scenario
+		loaded.Duration, loaded.Links = 24*time.Second, map[string]float64{"poor-550": 1}
+		loaded.Classes[0].Media.Audio.LowBitrate = lowBitrate
+		plan := scenario.Expand(loaded)
+		checks := runPlan(t, plan, sim.Options{}).Evaluate(plan)
+		median := checks[slices.IndexFunc(checks, func(c check.Check) bool { return c.Metric == "narrow_stage_delay_p50" })]
+		if math.Abs(median.Value-expectedMs) > 15 {
+			t.Errorf("with a low bitrate of %d, the median delay is %v ms, expected about %v", lowBitrate, median.Value, expectedMs)
+		}
 	}
 }

@@ -64,7 +64,7 @@ func (m *pathMeter) addFrame(frame *wire.Frame, age time.Duration) {
 			m.lacksRedundancyUntil = frame.Capture.Add(redundancyMarkLifetime)
 		}
 	case !frame.IsScreen:
-		m.video.addSample(age, narrowStageTarget)
+		m.video.addSample(age, feedbackStageTarget)
 	}
 }
 
