@@ -62,3 +62,26 @@ scheduler, and sounds the same (0.974 against 0.975). Below 2 Mbit/s it gives, o
 | **2 Mbit/s** | 99.93 | 100 | 99.3 | 2.3 | 2.74 |
 
 It also ends four reproductions of K48, K55 and K59, each on 24 seeds but the large page, which has one. They remain as known bugs for voices without a low layer.
+
+## The stage's delay
+
+With the low layer, a narrow link no longer needs the time for a round of feedback. The rows are simulated on `narrow-stage.yaml`, with 30 to 80 seeds each.
+Pairs of figures are for bad and for fair links of 450 kbit/s.
+
+| Delay, and the speakers' miss rate for copies | Median, ms | No skip, % (95) | No gap, % (85; 98) | Teacher frozen, % (10; 2) |
+|---|---|---|---|---|
+| 470 ms without the low layer | 472; 471 | 82.9; 96.6 | 86.7; 97.3 | 8.3; 5.5 |
+| 265 ms without the low layer | 284; 267 | 83.9; 95.2 | 63.3; 83.1 | 9.8; 11.6 |
+| 470 ms, 0.1% | 471; 470 | 98.0; 99.5 | 95.9; 100 | 2.8; 1.1 |
+| 265 ms, 0.1% | 271; 266 | 98.3; 99.5 | 90.8; 99.5 | 3.7; 2.8 |
+| That, with copies aimed 60 ms later | 272; 266 | 97.1; 98.4 | 83.8; 98.9 | 3.6; 2.3 |
+| 265 ms, 2% | 272; 266 | 94.9; 98.5 | 87.4; 97.7 | 4.5; 1.8 |
+| 285 ms, 2%, video reserved after a freeze of 450 ms | 290; 286 | 94.2; 98.4 | 84.6; 95.2 | 3.7; 1.3 |
+| 285 ms, 0.7%, on other seeds | 290; 286 | 98.1; 100 | 90.3; 98.0 | 5.8; 3.1 |
+| **285 ms, 2%,** on those other seeds | 290; 286 | 96.8; 99.7 | 91.3; 98.5 | 6.0; 2.5 |
+
+I had hoped to delete the narrow link's own delay. The second row rules that out for a teacher on WHIP, so the delay follows the ratio of the link's capacity to the rate of
+the speech that arrives. No row meets T2 on fair links together with T5's median and T6: a keyframe takes about 300 ms on such a link, and a picture may trail its voice by only 120 ms.
+I chose the speech. The pictures are still better than in the first row.
+
+With the page's rates of 17 and 12 kbit/s, and a miss rate of 0.1%, the medians were 289 and 286 ms, and 97.2 and 99.3% of the handoffs had no skip.
