@@ -37,11 +37,11 @@ func (e *encoderRate) addSample(now timeline.Instant, sample, limit congestion.R
 	return e.rate
 }
 
-// GetVideoBitrates returns the bitrates at which to encode the teacher's camera now, so that its layers fit the uplink. None exceeds
-// that in nominal. Call it several times a second. A student gets nominal.
+// GetVideoBitrates returns the bitrates at which to encode the camera now, so that its layers fit the uplink. None exceeds
+// that in nominal. Call it several times a second.
 func (p *Participant) GetVideoBitrates(now timeline.Instant, nominal VideoBitrates) VideoBitrates {
 	b := p.publisher
-	if b == nil || b.videoFeed == nil || !p.isTeacher() {
+	if b == nil || b.videoFeed == nil {
 		return nominal
 	}
 	var rates congestion.LayerRates

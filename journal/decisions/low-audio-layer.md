@@ -50,7 +50,7 @@ Each row pools 48 seeds of `narrow-stage.yaml`, and the first one 24. The cells 
 | **Both** | 99.2 | 98.6 | 97.2 | 99.96 | 2.9 | 100 |
 
 I expected both layers to overload such an uplink. One voice with its copies still fits, and recordings keep the full layer. The price is that speaker's
-video: at clean viewers it is frozen 5.1% of the time, against 4.1% before and 1.2% with only the low layer. Only an uplink without room for video sends the low layer alone.
+video: at clean viewers it is frozen 5.1% of the time, against 4.1% before and 1.2% with only the low layer. Once that speaker's encoder [followed the uplink](teacher-uplink.md) too, it fell to 2.9%. Only an uplink without room for video sends the low layer alone.
 The publisher decides that for all of its cores together, because they merge their copies, and a recording would otherwise mix the layers.
 
 An earlier prototype sent only the *copies* of a frame in the low layer on wide, lossy stage links. Sending them the whole low layer needs no change to the
