@@ -16,6 +16,7 @@ import { evaluateSpeech, getPercentile, type Verdict } from "./support/syllables
 
 const SYLLABLE_COUNT = 100;
 const STAGE_DURATION_MS = 30_000;
+const SETTLING_DURATION_MS = 8000;
 const CROWD_SIZE = 5000;
 const CPU_INTERVAL_MS = 10_000;
 const CAMERA = { width: 1280, frameRate: 30, isNumbered: true, paletteIndex: 0 };
@@ -46,6 +47,31 @@ function measureLesson(title: string, link: Link, throttlingRate = 1): Promise<v
     }
     await student.joinClass();
     await reportLesson(title, fixture, teacher, student);
+  });
+}
+
+/** Measures what `studentCount` students on `link` hear and see of a teacher on `teacherLink`, from 8 s after the last join. */
+function measureAudience(title: string, teacherLink: Link, link: Link, studentCount: number): Promise<void> {
+  return runInScope(async (scope) => {
+    const fixture = await Fixture.start(scope);
+    const camera = { ...CAMERA, width: 640, frameRate: 15 };
+    const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", camera, link: teacherLink });
+    const students: Person[] = [];
+    for (let index = 1; index <= studentCount; index++)
+      students.push(await fixture.enterClass("student", `student-${index}`, { link }));
+    await sleep(SETTLING_DURATION_MS);
+    for (const student of students) await student.recordFrames();
+    const [startMs, endMs] = [Date.now(), Date.now() + STAGE_DURATION_MS];
+    await sleep(STAGE_DURATION_MS + 1000);
+    const rows: Record<string, object> = {};
+    for (const student of students) {
+      const [spoken, heard] = [await teacher.readProbe("spoken"), await student.readProbe("heard")];
+      const frames = (await student.readProbe("shown")).filter(({ timeMs }) => timeMs >= startMs && timeMs < endMs);
+      const framesPerSecond = (1000 * frames.length) / STAGE_DURATION_MS;
+      rows[student.name] = { ...evaluateSpeech(spoken, heard, "teacher", startMs, endMs), framesPerSecond };
+    }
+    console.log(title);
+    console.table(rows);
   });
 }
 
@@ -232,6 +258,27 @@ const parts: Record<string, () => Promise<void>> = {
       roundTripTimeMs: 80,
       seed,
     }),
+  stageNarrow: () =>
+    measureStage("20% loss at 450 kbit/s, round trip 80 ms", {
+      lossRate: 0.2,
+      roundTripTimeMs: 80,
+      bitsPerSecond: 450_000,
+      seed,
+    }),
+  sharedLink: () =>
+    measureAudience(
+      "four students share 600 kbit/s",
+      { lossRate: 0, roundTripTimeMs: 20 },
+      { lossRate: 0, roundTripTimeMs: 40, bitsPerSecond: 600_000, isShared: true },
+      4,
+    ),
+  uplink: () =>
+    measureAudience(
+      "the teacher has 600 kbit/s with 2% loss",
+      { lossRate: 0.02, roundTripTimeMs: 40, bitsPerSecond: 600_000, seed },
+      { lossRate: 0, roundTripTimeMs: 40 },
+      1,
+    ),
   throttled: () => measureLesson("main thread throttled 4x, round trip 40 ms", { lossRate: 0, roundTripTimeMs: 40 }, 4),
   cpu180: () => runInScope((scope) => measureStudentCpu(scope, "320x180", PHONE)),
   cpu720: () => runInScope((scope) => measureStudentCpu(scope, "1280x720", { width: 940, height: 1200 })),

@@ -21,6 +21,7 @@ func main() {
 	flag.Float64Var(&params.LossRate, "loss", 0, "independent loss rate in each direction")
 	flag.Float64Var(&params.BurstLossRate, "burst-loss", 0, "loss rate in bursts in each direction")
 	flag.DurationVar(&params.Delay, "delay", 0, "delay in each direction")
+	flag.Int64Var(&params.BitsPerSecond, "cap", 0, "IP bit/s in each direction, or 0 for no cap")
 	seed := flag.Uint64("seed", 1, "seed of the loss trace")
 	flag.Parse()
 	if err := forwardTargets(flag.Args(), params, *seed); err != nil {

@@ -19,6 +19,10 @@ export interface Link {
   roundTripTimeMs: number;
   seed?: number;
   allowsTcp?: boolean;
+  /** The cap of each direction, in IP bit/s. */
+  bitsPerSecond?: number;
+  /** Everybody who joins with this object passes one proxy, and so shares its cap. They must all get the same nodes. */
+  isShared?: boolean;
 }
 
 /** A path without loss, which `setMediaPaused` can interrupt. */
@@ -43,6 +47,8 @@ export function bundleScript(path: string): string {
 
 const tapScript = bundleScript("test/probe/tap.ts");
 
+const sharedProxies = new WeakMap<Link, Server<Record<string, string>>>();
+
 /** Replaces the addresses of `endpoints` by those of a proxy that applies `link`, and returns the proxy. */
 async function impairEndpoints(
   scope: Scope,
@@ -54,13 +60,16 @@ async function impairEndpoints(
     `-loss=${link.lossRate}`,
     `-burst-loss=${link.burstLossRate ?? 0}`,
     `-delay=${link.roundTripTimeMs / 2}ms`,
+    `-cap=${link.bitsPerSecond ?? 0}`,
     `-seed=${link.seed ?? 1}`,
   ];
-  const proxy = await startServer<Record<string, string>>(join(cluster.directory, "impair"), [
-    ...flags,
-    ...endpoints.map(({ address }) => address),
-  ]);
-  scope.after(proxy.stop);
+  let proxy = sharedProxies.get(link);
+  if (proxy === undefined) {
+    const targets = endpoints.map(({ address }) => address);
+    proxy = await startServer<Record<string, string>>(join(cluster.directory, "impair"), [...flags, ...targets]);
+    scope.after(proxy.stop);
+    if (link.isShared) sharedProxies.set(link, proxy);
+  }
   for (const endpoint of endpoints) {
     endpoint.address = proxy.description[endpoint.address] as string;
     if (!link.allowsTcp) endpoint.tcp_address = "";
