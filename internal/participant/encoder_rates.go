@@ -38,10 +38,10 @@ func (e *encoderRate) addSample(now timeline.Instant, sample, limit congestion.R
 }
 
 // GetVideoBitrates returns the bitrates at which to encode the camera now, so that its layers fit the uplink. None exceeds
-// that in nominal. Call it several times a second.
+// that in nominal. Call it several times a second. A student has one small layer, which gives way only on a lossy uplink.
 func (p *Participant) GetVideoBitrates(now timeline.Instant, nominal VideoBitrates) VideoBitrates {
 	b := p.publisher
-	if b == nil || b.videoFeed == nil {
+	if b == nil || b.videoFeed == nil || !p.isTeacher() && !b.videoFeed.session.IsLossy() {
 		return nominal
 	}
 	var rates congestion.LayerRates

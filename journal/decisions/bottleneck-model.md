@@ -37,3 +37,8 @@ On the fourteen excerpts (Mahimahi's recordings from Winstein, Sivaraman and Bal
 | T28's limit | 94.8 | 13.1 |
 
 An earlier run with all traces in one class gave 92.1 and 20.8 for the release, and so limits of 95.0 and 13.3.
+
+## Real pages
+
+`make bench-browser ARGS=sharedLink` puts four Chromium pages behind one line of 600 kbit/s. In one run with the congestion window, each heard all 240 syllables of 30 s,
+at most 982 ms late and with no gap over 10 ms, and showed 4 to 13 frames a second (measured).
