@@ -42,3 +42,6 @@ An earlier run with all traces in one class gave 92.1 and 20.8 for the release, 
 
 `make bench-browser ARGS=sharedLink` puts four Chromium pages behind one line of 600 kbit/s. In one run with the congestion window, each heard all 240 syllables of 30 s,
 at most 982 ms late and with no gap over 10 ms, and showed 4 to 13 frames a second (measured).
+
+With `ARGS=uplink`, a teacher's page had 600 kbit/s with 2% loss, and a student heard every syllable and saw 14.9 of 15 frames a second (one run). The only run of
+`ARGS=stageNarrow` shows nothing, because the machine was saturated and the clean pairs had gaps too.
