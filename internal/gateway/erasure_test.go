@@ -34,13 +34,13 @@ const cutoffTime = timeline.ClassOrigin + 1_000_000
 
 // erasedClass is what the stores have of student u1 in one class.
 type erasedClass struct {
-	record                               directory.ClassRecord
-	acceptsReports, hasRow, isShardDown  bool
-	keepsEvents                          bool
-	summaries                            recording.Summaries
-	findings                             recording.Findings
-	searchError, removalError            string
-	isHidden, isVoiceErased, isCommitted bool
+	record                                  directory.ClassRecord
+	acceptsReports, hasRow, isShardDown     bool
+	keepsEvents, hasOpenVisit, hasTombstone bool
+	summaries                               recording.Summaries
+	findings                                recording.Findings
+	searchError, removalError               string
+	isHidden, isVoiceErased, isCommitted    bool
 }
 
 // erasureStores is a directory and a recorder. The ID of a class is its index plus 1.
@@ -93,9 +93,15 @@ func (s *erasureStores) ReadFile(_ context.Context, route link.ClassRoute, file 
 	return data, err
 }
 
-func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, committed floor.Erasure) error {
-	s.accessClass(route.ID, func(c *erasedClass) { c.isCommitted = c.isCommitted || !committed.IsPreparation })
-	return nil
+func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, committed floor.Erasure) (err error) {
+	s.accessClass(route.ID, func(c *erasedClass) {
+		if c.hasOpenVisit {
+			err = floorclient.ErrRefused
+		} else if !committed.IsPreparation {
+			c.isCommitted = true
+		}
+	})
+	return err
 }
 
 func (s *erasureStores) LookupClass(_ context.Context, _ string, id class.ID) (record directory.ClassRecord, _ error) {
@@ -103,12 +109,19 @@ func (s *erasureStores) LookupClass(_ context.Context, _ string, id class.ID) (r
 	return record, nil
 }
 
-// RunCommand keeps no tombstone.
+// RunCommand notes which classes have a tombstone, and returns none of them.
 func (s *erasureStores) RunCommand(_ context.Context, command directory.Command) (directory.Result, error) {
 	if command.Operation == directory.OperationAdoptRecording {
 		s.accessClass(command.Route.ID, func(c *erasedClass) {
 			c.record.Schedule.IsRecorded, c.record.Recording.IsUnpublished = true, true
 		})
+	}
+	if command.Operation == directory.OperationAddTombstones {
+		for _, added := range command.Tombstones.Added {
+			for _, id := range added.Classes {
+				s.accessClass(id, func(c *erasedClass) { c.hasTombstone = true })
+			}
+		}
 	}
 	return directory.Result{Tombstones: tombstone.Reply{IsComplete: true}}, nil
 }
@@ -210,6 +223,7 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 		},
 		{"future, opened by another student", erasedClass{record: opened}, "", ""},
 		{"future, opened by the student", erasedClass{record: opened, hasRow: true}, "files erased", ""},
+		{"future, open visit", erasedClass{record: opened, hasRow: true, hasOpenVisit: true}, "", "has the lesson open"},
 		{"future, failed search", erasedClass{record: openedAndRecorded, hasRow: true, searchError: "EIO"}, "files erased", "EIO"},
 		{"started early", erasedClass{record: started}, "", "is running"},
 		{"failed search", erasedClass{record: recorded, hasRow: true, searchError: "EIO"}, "files hidden voice erased", "EIO"},
@@ -243,6 +257,9 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 		}
 		if effects != c.expected || !strings.Contains(reasons[id], c.reason) || (reasons[id] == "") != (c.reason == "") {
 			t.Errorf("%s: effects %q and reason %q, expected %q and %q", c.name, effects, reasons[id], c.expected, c.reason)
+		}
+		if (stored.isCommitted && !stored.hasTombstone) || (stored.hasOpenVisit && stored.hasTombstone) {
+			t.Errorf("%s: hasTombstone is %v, expected %v", c.name, stored.hasTombstone, stored.isCommitted)
 		}
 	}
 }

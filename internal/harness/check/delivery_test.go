@@ -69,3 +69,28 @@ func TestNoWaitAtAFullRelayExcusesMissingEvents(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAJoinersRefusalInAnOverloadExcusesMissingEvents(t *testing.T) {
+	for _, test := range []struct {
+		firstAudioTime, overloadEnd timeline.Instant
+		expectedLostCount           uint64
+	}{
+		{timeline.Never, getInstant(40), 0},
+		{timeline.Never, getInstant(15), 1},
+		{getInstant(1), getInstant(40), 1},
+	} {
+		r, _ := newHandoffEvaluator(Link{})
+		r.firstAudioTime = test.firstAudioTime
+		r.config.Class.data.Events = []eventRecord{{}, {Acknowledgements: []acknowledgement{{Time: getInstant(20)}}}}
+		r.events.index = 0
+		overload := window{interval: interval{0, test.overloadEnd}, group: &Group{Scope: Scope{Targets: overloadTarget}}}
+		r.windows = append(r.windows, overload)
+		r.RecordWaiting(getInstant(10), true)
+		r.RecordRefusal(getInstant(39))
+		r.Leave(getInstant(40))
+		r.evaluateLostEvents()
+		if lost := r.windows[0].group.Measures[metricLostEvents]; lost.Failed != test.expectedLostCount {
+			t.Errorf("%+v: %d lost events", test, lost.Failed)
+		}
+	}
+}

@@ -32,7 +32,7 @@ type waitRecord struct {
 // RecordWaiting notes that the client has begun or ceased to tell its user that the relays are full. Only a wait that begins
 // in an overload excuses anything.
 func (r *Recorder) RecordWaiting(now timeline.Instant, isWaiting bool) {
-	index := slices.IndexFunc(r.windows, func(w window) bool { return w.isOverload() && w.containsTime(now) })
+	index := r.findOverload(now)
 	isJoiner := r.firstAudioTime == timeline.Never
 	switch {
 	case r.end != timeline.Never:
@@ -56,11 +56,16 @@ func (r *Recorder) limitWait(end timeline.Instant) timeline.Instant {
 	return min(end, max(cmp.Or(r.wait.servedFrom, end), r.config.Start.Add(r.config.Link.getJoinAllowance())))
 }
 
-// RecordRefusal notes that the client waits without any connection. Like RecordWaiting, it counts only in an overload.
+// RecordRefusal notes that the client waits without any connection. It counts only for a joiner, and only in an overload.
 func (r *Recorder) RecordRefusal(now timeline.Instant) {
-	if r.wait.endedAt == timeline.Never {
+	if r.wait.endedAt == timeline.Never && r.firstAudioTime == timeline.Never && r.findOverload(now) >= 0 {
 		r.wait.refusedAt = now
 	}
+}
+
+// findOverload returns the index of the overload window that contains now, or -1.
+func (r *Recorder) findOverload(now timeline.Instant) int {
+	return slices.IndexFunc(r.windows, func(w window) bool { return w.isOverload() && w.containsTime(now) })
 }
 
 func (w *window) isOverload() bool {

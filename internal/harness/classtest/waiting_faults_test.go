@@ -8,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
@@ -165,6 +166,26 @@ func TestWaitingStudentsOnLossyLinksGetEventsInTime(t *testing.T) {
 	if delay := c.measureEventDelay(teacher, students, 120, 250*time.Millisecond); delay > promisedEventDelay {
 		t.Errorf("an event was %v late, expected at most %v", delay, promisedEventDelay)
 	}
+}
+
+func TestWaitingStudentsOnLossyLinksGetEventsFromASlowerRelay(t *testing.T) {
+	const maxDelay = 4 * time.Second
+	c, teacher := startClass(t, clusterOptions{})
+	cost := slowRelayCost
+	cost.Send = 3 * time.Millisecond
+	c.processes[firstRelay].GetHosts()[0].SetCPUCost(cost)
+	c.joinCrowd(110, 250*time.Millisecond, firstRelay)
+	c.RunFor(8 * time.Second)
+	students := c.joinWaitingStudents("lossy-", 40, 250*time.Millisecond, netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.2})
+	delay := c.measureEventDelay(teacher, students, 120, 250*time.Millisecond)
+	if delay >= maxDelay {
+		t.Errorf("an event was %v late, expected under %v", delay, maxDelay)
+	}
+	var lateness error
+	if delay > promisedEventDelay {
+		lateness = fmt.Errorf("an event was %v late, expected at most %v", delay, promisedEventDelay)
+	}
+	knownbug.ExpectFailure(t, "K311", lateness)
 }
 
 func TestServedStudentsKeepTheirServiceAtAFullRelayThatWasCutOff(t *testing.T) {
