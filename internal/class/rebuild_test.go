@@ -34,15 +34,26 @@ func TestRebuildEventsYieldTheSameBoardAndShowNoOtherPage(t *testing.T) {
 			})
 		}
 		isShown := func(page uint16) bool { return page%2 == 0 || page == source.Board.CurrentPage }
+		hasBeenCurrent := func(page uint16) bool { return isShown(page) || page%3 == 0 }
 		var rebuilt State
-		for _, event := range ListRebuildEvents(&source, isShown) {
+		seenPages := map[uint16]bool{}
+		for _, event := range ListRebuildEvents(&source, isShown, hasBeenCurrent) {
 			event.Index = rebuilt.Index + 1
 			decoded, err := DecodeEvent(AppendEvent(nil, &event))
 			if err != nil {
 				t.Fatalf("seed %d: event %+v: %v", seed, event, err)
 			}
-			if rebuilt.Apply(&decoded); rebuilt.Lifecycle.HasStarted && !isShown(rebuilt.Board.CurrentPage) {
-				t.Fatalf("seed %d: the unshown page %d is current after the start", seed, rebuilt.Board.CurrentPage)
+			if rebuilt.Apply(&decoded); !rebuilt.Lifecycle.HasStarted {
+				continue
+			}
+			current := rebuilt.Board.CurrentPage
+			if seenPages[current] = true; !hasBeenCurrent(current) || !isShown(current) && rebuilt.Board.GetSlide(current).ID != 0 {
+				t.Fatalf("seed %d: the unshown page or slide %d is current after the start", seed, current)
+			}
+		}
+		for _, page := range source.Board.ListPages() {
+			if source.Lifecycle.HasStarted && hasBeenCurrent(page) && !seenPages[page] {
+				t.Fatalf("seed %d: page %d has not been current, expected it among the shown pages", seed, page)
 			}
 		}
 		if actual, expected := describeVisibleBoard(&rebuilt.Board), describeVisibleBoard(&source.Board); actual != expected {

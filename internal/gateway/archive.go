@@ -145,6 +145,9 @@ func (g *Gateway) iterateEndedClasses(ctx context.Context, query directory.Ended
 
 // readFile reads a file of a running or ended class. description names the file in an error.
 func (g *Gateway) readFile(ctx context.Context, record directory.ClassRecord, file floor.FileID, description string) ([]byte, error) {
+	if err := g.waitForInheritance(ctx, record); err != nil {
+		return nil, err
+	}
 	var data []byte
 	err := floorclient.ErrNoFile
 	// After a restore, the shard repeats a deletion a moment later than the directory.

@@ -232,6 +232,9 @@ func (g *Gateway) deleteAttendance(ctx context.Context, request *http.Request) (
 	if err := g.checkSelection(ctx, request, record); err != nil {
 		return nil, err
 	}
+	if err := g.checkNoPendingCopy(ctx, record); err != nil {
+		return nil, err
+	}
 	if err = g.commitStartMilestone(ctx, record); err == nil {
 		err = g.config.Directory.DeleteClass(ctx, record)
 	}

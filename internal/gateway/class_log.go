@@ -36,6 +36,11 @@ func (g *Gateway) getLogPage(ctx context.Context, request *http.Request) (any, e
 	} else if lifecycle.IsArchived {
 		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is archived, and has no log any more", record.Name)
 	}
+	if isErased, err := g.eraser.HasUnconfirmedErasure(ctx, &record); err != nil {
+		return nil, newUnavailableError(err)
+	} else if isErased {
+		return nil, newError(http.StatusConflict, api.CodeRefused, "the restored log of class %q precedes an erasure", record.Name)
+	}
 	page := api.LogPage{Events: [][]byte{}}
 	if len(data) == 0 {
 		return page, nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -40,4 +41,26 @@ func (g *Gateway) waitForSuccessor(ctx context.Context, running api.Class) (api.
 			return current, nil
 		}
 	}
+}
+
+// waitForInheritance keeps a read of the class of record from seeing a partial copy of its predecessor.
+func (g *Gateway) waitForInheritance(ctx context.Context, record directory.ClassRecord) (err error) {
+	if record.Succession.SourceID != 0 && !record.Ended {
+		_, err = g.waitForSuccessor(ctx, ConvertRecord(record))
+	}
+	return err
+}
+
+// checkNoPendingCopy returns a 409 error while a successor inherits the content of the class of record. The log entry that ends a class
+// also adds its successor, so no copy can begin after the check.
+func (g *Gateway) checkNoPendingCopy(ctx context.Context, record directory.ClassRecord) error {
+	if record.Succession.SuccessorID == 0 {
+		return nil
+	}
+	newest, err := g.lookUpRecord(ctx, record.Name, 0)
+	if err == nil && !newest.Ended && newest.Succession.SourceID == record.Route.ID {
+		err = newError(http.StatusConflict, api.CodeRefused, "class %q with ID %d is being copied to its successor %d; repeat the request",
+			record.Name, record.Route.ID, newest.Route.ID)
+	}
+	return err
 }

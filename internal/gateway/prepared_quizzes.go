@@ -47,6 +47,9 @@ func (g *Gateway) readQuizzes(ctx context.Context, route link.ClassRoute) (api.P
 
 func (g *Gateway) getQuizzes(ctx context.Context, request *http.Request) (any, error) {
 	record, err := g.findReportedClass(ctx, request)
+	if err == nil {
+		err = g.waitForInheritance(ctx, record)
+	}
 	if err != nil || record.IsDeleted {
 		return api.PreparedQuizzes{Quizzes: []api.PreparedQuiz{}}, err
 	}

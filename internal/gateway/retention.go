@@ -67,7 +67,11 @@ func (g *Gateway) deleteExpiredClasses(ctx context.Context, now time.Time) error
 		return err
 	}
 	for _, record := range expired {
-		if deletionErr := g.config.Directory.DeleteClass(ctx, record); deletionErr != nil {
+		deletionErr := g.checkNoPendingCopy(ctx, record)
+		if deletionErr == nil {
+			deletionErr = g.config.Directory.DeleteClass(ctx, record)
+		}
+		if deletionErr != nil {
 			err = fmt.Errorf("class %q with ID %d: %w", record.Name, record.Route.ID, deletionErr)
 		}
 	}

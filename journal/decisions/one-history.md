@@ -92,3 +92,15 @@ The generations of members and questions stay for the cutoff of an erasure from 
 - An erasure from one course stores no tombstone for an orphaned recording, whose course is unknown. The erasure names that recording as pending.
 - The set is never pruned, and each change rewrites a node's whole file. Every gateway repeats each erasure and copies each successor, instead of sharing that work.
 - No browser test covers a rejoin into a successor. The page joins by name and compares no IDs, which was only read.
+
+## An independent trial
+
+The trial ran restores, erasures and quizzes on real processes. The quizzes held through 480 answers under kills and pauses. Successors had five defects, none of which the model test had shown.
+
+| Defect | Cause | Result |
+|---|---|---|
+| A deletion of the earlier ID during the copy left the successor with 2 to 7 of 150 slides | The copy treats a missing file as an empty one | The deletion is refused until the successor opens |
+| A successor served an empty board and no bans during the copy | Only joins and writes waited | Reads wait too |
+| `GET CLASS/log` served an erased student after a restore | The log relied on the archival, which a restore undoes | It is refused while an erasure is unconfirmed |
+| A page whose slide had been replaced after it was shown left the notes | The rebuild knew only shown and unshown pages | Such a page is shown without its slide, which it gets last |
+| A second restore of one backup drops a lesson whose earlier ID has been deleted | The tombstone names the ID that is running in that backup | Open as K395. Continuing it would copy content whose deletion was promised |

@@ -169,6 +169,13 @@ func (e *Eraser) GuardRead(
 	}
 }
 
+// HasUnconfirmedErasure reports whether a rollback may have returned data of an erased student to the events of the class of record.
+// An erasure with a cutoff does not count, because it is refused if the events name the student.
+func (e *Eraser) HasUnconfirmedErasure(ctx context.Context, record *directory.ClassRecord) (bool, error) {
+	unconfirmed, err := e.findUnconfirmedErasures(ctx, record)
+	return len(unconfirmed.indexStudents(false)) > 0, err
+}
+
 // repeatCutoffs does not wait for the periodic repetition, which can be far from the class of record, or can precede its adoption.
 // Concurrent readers share one attempt, which outlasts their requests.
 func (e *Eraser) repeatCutoffs(ctx context.Context, record directory.ClassRecord, check uint64) (err error) {

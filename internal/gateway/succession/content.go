@@ -70,7 +70,8 @@ func (t *transfer) copyBoard(ctx context.Context) error {
 		return err
 	}
 	var events []floor.Event
-	for _, event := range class.ListRebuildEvents(&state, func(page uint16) bool { return shown.Contains(page, state.Index) }) {
+	isShown := func(page uint16) bool { return shown.Contains(page, state.Index) }
+	for _, event := range class.ListRebuildEvents(&state, isShown, shown.HasBeenCurrent) {
 		if slide := &event.Board.Slide; slide.ID != 0 {
 			if err := t.copySlide(ctx, slide); err != nil {
 				return err
