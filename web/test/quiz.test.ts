@@ -55,6 +55,19 @@ async function askQuestion(student: Person, text: string): Promise<void> {
   await student.page.fill("dialog[open] textarea", text);
 }
 
+/** Sends `text` as soon as the open editor closes. It runs in the page, because the test's own steps can outlast the rate limit. */
+function askAgainAtClose(student: Person, text: string): Promise<void> {
+  return student.page.locator("dialog[open]").evaluate((dialog, text) => {
+    void new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true })).then(() => {
+      (document.querySelector("#ask") as HTMLElement).click();
+      const field = dialog.querySelector("textarea") as HTMLTextAreaElement;
+      field.value = text;
+      field.dispatchEvent(new Event("input"));
+      (dialog.querySelector("button.primary") as HTMLElement).click();
+    });
+  }, text);
+}
+
 test("quizzes, questions and attendance", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const camera = { width: 320, frameRate: 5, isNumbered: false, paletteIndex: 0 };
@@ -148,10 +161,9 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
   await t.test("a question reaches the teacher and moderators only, at a limited rate", async () => {
     await askQuestion(student, MARKUP_QUESTION);
     await checkScreen(student, "student-question-editor");
+    await askAgainAtClose(student, "And why not?");
     await student.clickButton("Send");
     await student.waitUntilText(".notice", "Your question was sent to the teacher.");
-    await askQuestion(student, "And why not?");
-    await student.clickButton("Send");
     await student.waitUntilText("dialog .error", /Wait 10 seconds/);
     await student.clickButton("Cancel");
     for (const person of [teacher, moderator]) {
