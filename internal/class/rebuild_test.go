@@ -47,7 +47,8 @@ func TestRebuildEventsYieldTheSameBoardAndShowNoOtherPage(t *testing.T) {
 				continue
 			}
 			current := rebuilt.Board.CurrentPage
-			if seenPages[current] = true; !hasBeenCurrent(current) || !isShown(current) && rebuilt.Board.GetSlide(current).ID != 0 {
+			seenPages[current] = true
+			if !hasBeenCurrent(current) || !isShown(current) && rebuilt.Board.GetSlide(current).ID != 0 {
 				t.Fatalf("seed %d: the unshown page or slide %d is current after the start", seed, current)
 			}
 		}
