@@ -38,21 +38,45 @@ func TestMinimalServiceTakesFewPacketsAndSurvivesTheRelaysDeath(t *testing.T) {
 	student.checkHears(teacher)
 }
 
-func TestRefusedStudentIsToldUntilThereIsRoom(t *testing.T) {
-	c, teacher := startClass(t, clusterOptions{})
-	// The relay serves about 100 students, and lets as many wait.
-	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowRelayCost.Multiply(0.5))
-	crowd := c.joinCrowd(240, 125*time.Millisecond, firstRelay)
+func TestRefusedStudentIsToldAndAsksRarelyUntilThereIsRoom(t *testing.T) {
+	for name, fillRelay := range map[string]func(*cluster) []*person{
+		"late worker": func(c *cluster) []*person {
+			c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost)
+			crowd := c.joinCrowd(70, 250*time.Millisecond, firstRelay)
+			c.RunFor(5 * time.Second)
+			// The relay can no longer get back under its refusal's lag.
+			c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost.Multiply(1.3))
+			return crowd
+		},
+		"full waiting list": func(c *cluster) []*person {
+			// The relay serves about 100 students, and lets as many wait.
+			c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowRelayCost.Multiply(0.5))
+			return c.joinCrowd(240, 125*time.Millisecond, firstRelay)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{})
+			checkRefusal(t, c, teacher, fillRelay(c))
+		})
+	}
+}
+
+// checkRefusal joins a student to the first relay, which refuses students until crowd has left.
+func checkRefusal(t *testing.T, c *cluster, teacher *person, crowd []*person) {
 	c.RunFor(5 * time.Second)
 	student := c.joinWithConfig(link.RoleStudent, "refused", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay}})
-	c.waitUntil("the student is told", 10*time.Second, func() bool { return student.getClassState() == participant.ClassFull })
-	// This outlasts the timeout of a dial.
-	for range 120 {
+	c.waitUntil("the student is told", 7*time.Second, func() bool { return student.getClassState() == participant.ClassFull })
+	packetCount := student.link.Up.GetStats().SentPackets
+	// These 20 s outlast the timeout of a dial.
+	for range 200 {
 		c.RunFor(100 * time.Millisecond)
 		if student.state.Index != 0 || student.getClassState() != participant.ClassFull {
 			t.Fatalf("the student has event %d and the class state %d, expected 0 and ClassFull",
 				student.state.Index, student.getClassState())
 		}
+	}
+	if count := student.link.Up.GetStats().SentPackets - packetCount; count > 60 {
+		t.Errorf("the student sent %d packets in 20 s, expected at most 60", count)
 	}
 	for _, other := range crowd {
 		other.host.Call(other.Close)
