@@ -1,0 +1,13 @@
+# Fault: the teacher's keyframes reach the students on stage too late to be shown, so a small class misses T30's 99% of the frames.
+# Control: without the stage, the scenario passes.
+seed: 1
+duration: 30s
+cluster: {regions: [west], floors: 1, cores: 3, relays_per_region: 2}
+links: {clean: 1}
+classes:
+  - viewers: 12
+    stage: {start: 6s, interval: 3s, stay: 6s..9s}
+    link_changes: [{who: {role: teacher}, both: {delay: 20ms, loss: 0.02}, up: {cap: 1000000, queue: 300ms}}]
+checks:
+  enforce: [{target: T2, metrics: [teacher_video_on_time]}]
+  limits: {teacher_video_on_time: 99}
