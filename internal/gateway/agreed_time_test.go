@@ -17,18 +17,19 @@ func TestTimetableFollowsTheAgreedTime(t *testing.T) {
 			schedule := api.Schedule{Course: "maths", ScheduledStart: start, ExpectedViewerCount: 10}
 			requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: name, Schedule: schedule}))
 		}
-		joined, listed := requireValue(f.findJoinedLesson(t.Context(), "maths", "")), f.readCurrentLesson(t.Context(), "maths", "").Current
+		joined, listed := requireValue(f.Timetable.FindJoinedLesson(t.Context(), "maths", "")), f.Timetable.ReadCurrentLesson(t.Context(),
+			"maths", "").Current
 		if joined.Name != "current" || listed == nil || listed.ID != joined.ID {
 			t.Errorf("with the local clock %v ahead, joined = %q and listed = %+v, expected current", localError, joined.Name, listed)
 		}
-		if info, _ := f.readClassInfoWithReport(t.Context(), joined, false); info.State != api.StateScheduled {
+		if info, _ := f.Timetable.ReadClassInfoWithReport(t.Context(), joined, false); info.State != api.StateScheduled {
 			t.Errorf("with the local clock %v ahead, the state is %s, expected %s", localError, info.State, api.StateScheduled)
 		}
 		expectedCount := 20
 		if localError > 0 {
 			expectedCount = 10
 		}
-		if count := f.countComingViewers(0, time.Hour); count != expectedCount {
+		if count := f.Cluster.CountComingViewers(0, time.Hour); count != expectedCount {
 			t.Errorf("with the local clock %v ahead, %d viewers are coming, expected %d", localError, count, expectedCount)
 		}
 	}
@@ -42,7 +43,7 @@ func TestCourseKeepsItsLessonWhileMostFloorNodesClocksAreAhead(t *testing.T) {
 		requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: name, Schedule: schedule}))
 	}
 	var err error
-	if joined := requireValue(f.findJoinedLesson(t.Context(), "maths", "")); joined.Name == "later" {
+	if joined := requireValue(f.Timetable.FindJoinedLesson(t.Context(), "maths", "")); joined.Name == "later" {
 		err = fmt.Errorf("a token of the course joins %q, expected current", joined.Name)
 	}
 	knownbug.ExpectFailure(t, "K270", err)

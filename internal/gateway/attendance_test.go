@@ -1,70 +1,21 @@
 package gateway
 
 import (
-	"context"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floor/attendance"
-	floorclient "zuhra.academy/classroom/internal/floor/client"
-	"zuhra.academy/classroom/internal/floor/directory"
-	"zuhra.academy/classroom/internal/floor/quizzes"
-	"zuhra.academy/classroom/internal/floor/report"
-	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/gateway/gatewaytest"
 )
 
-// 2027-01-06 11:00:00 UTC.
-const attendedStartUnixSeconds = 1799233200
-
-// LookupClass knows two ended classes named "physics". The older one's report is deleted.
-func (d *fakeDirectory) LookupClass(_ context.Context, name string, id class.ID) (directory.ClassRecord, error) {
-	if name != "physics" || id > 2 {
-		return directory.ClassRecord{}, floorclient.ErrClassNotFound
-	}
-	if id == 0 {
-		id = 2
-	}
-	return directory.ClassRecord{Name: name, Route: link.ClassRoute{ID: id, StartUnixSeconds: attendedStartUnixSeconds}, Ended: true}, nil
-}
-
-// ReadFile reveals a second quiz between its two pages.
-func (d *fakeDirectory) ReadFile(_ context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error) {
-	if route.ID == 1 {
-		return nil, floorclient.ErrNoFile
-	}
-	return floor.EncodeBody([]report.Page{
-		{
-			PageCount: 2, Quizzes: []quizzes.Record{{
-				ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1},
-			}},
-			Gaps:     []attendance.Gap{{Start: timeline.ClassOrigin.Add(2 * time.Minute), End: timeline.ClassOrigin.Add(3 * time.Minute)}},
-			Students: []report.StudentRecord{{User: "b", Name: "Бобур", QuestionCount: 1}},
-		},
-		{PageCount: 2, Students: []report.StudentRecord{{
-			User: "a", Name: "=1+1", JoinedAt: timeline.ClassOrigin.Add(time.Minute), LeftAt: timeline.ClassOrigin.Add(time.Hour),
-			Attended: 1999600 * time.Millisecond, Choices: []class.Choice{2, 1},
-		}}},
-	}[file-floor.FirstAttendanceFile]), nil
-}
-
-func (d *fakeDirectory) ListEndedClasses(context.Context, directory.EndedQuery) ([]directory.ClassRecord, error) {
-	return nil, nil
-}
-
-func (d *fakeDirectory) DeleteClass(context.Context, directory.ClassRecord) error { return nil }
-
 func TestAttendanceJoinsPagesAndScores(t *testing.T) {
-	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)), time.Unix(attendedStartUnixSeconds, 0).UTC()
+	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)),
+		time.Unix(gatewaytest.AttendedStartUnixSeconds, 0).UTC()
 	expected := []api.StudentAttendance{
 		{
 			User: "a", Name: "=1+1", FirstJoined: start.Add(time.Minute), LastSeen: start.Add(time.Hour), AttendedSeconds: 2000,
@@ -80,7 +31,8 @@ func TestAttendanceJoinsPagesAndScores(t *testing.T) {
 }
 
 func TestReportWithAGapSaysSo(t *testing.T) {
-	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)), time.Unix(attendedStartUnixSeconds, 0).UTC()
+	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)),
+		time.Unix(gatewaytest.AttendedStartUnixSeconds, 0).UTC()
 	if !report.IsIncomplete || !reflect.DeepEqual(report.Gaps,
 		[]api.AttendanceGap{{Start: start.Add(2 * time.Minute), End: start.Add(3 * time.Minute)}}) {
 		t.Errorf("is_incomplete = %t with the gaps %v", report.IsIncomplete, report.Gaps)
@@ -129,35 +81,4 @@ func TestAttendanceIsAuthorizedAndValidated(t *testing.T) {
 				response.Body, test.status, test.text)
 		}
 	}
-}
-
-// distantDirectory serves a report of pageCount pages, each after roundTrip.
-type distantDirectory struct {
-	Directory
-	pageCount uint32
-	roundTrip time.Duration
-}
-
-func (d distantDirectory) ReadFile(_ context.Context, _ link.ClassRoute, file floor.FileID) ([]byte, error) {
-	time.Sleep(d.roundTrip)
-	students := []report.StudentRecord{{QuestionCount: uint32(file - floor.FirstAttendanceFile)}}
-	return floor.EncodeBody(report.Page{PageCount: d.pageCount, Students: students}), nil
-}
-
-func TestAttendancePagesAreReadConcurrently(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		distant := distantDirectory{pageCount: 251, roundTrip: 140 * time.Millisecond}
-		g, start := &Gateway{config: Config{Directory: distant}}, time.Now()
-		g.eraser = g.newEraser()
-		merged := report.Page{PageCount: distant.pageCount, Students: make([]report.StudentRecord, 1)}
-		err := g.appendLaterPages(t.Context(), directory.ClassRecord{}, &merged)
-		if elapsed := time.Since(start); err != nil || elapsed > 2*time.Second || len(merged.Students) != int(distant.pageCount) {
-			t.Fatalf("read %d pages in %v with error %v, expected %d within 2 s", len(merged.Students), elapsed, err, distant.pageCount)
-		}
-		for index, student := range merged.Students {
-			if student.QuestionCount != uint32(index) {
-				t.Fatalf("student %d is from page %d", index, student.QuestionCount)
-			}
-		}
-	})
 }

@@ -10,26 +10,21 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
+	"zuhra.academy/classroom/internal/gateway/store"
 )
-
-type claimsKey struct{}
-
-// getClaims returns the claims that requirePermission has accepted for the request of ctx.
-func getClaims(ctx context.Context) auth.Claims {
-	claims, _ := ctx.Value(claimsKey{}).(auth.Claims)
-	return claims
-}
 
 func (g *Gateway) verifyBearer(ctx context.Context, request *http.Request) (auth.Claims, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return auth.Claims{}, newError(http.StatusUnauthorized, api.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
+		return auth.Claims{}, httpapi.NewError(http.StatusUnauthorized, api.CodeInvalidToken,
+			`expected the header "Authorization: Bearer TOKEN"`)
 	}
-	return g.verifyToken(ctx, token)
+	return g.Tokens.VerifyToken(ctx, token)
 }
 
 // requirePermission calls handler only for the callers that permissions lists for pattern.
-func (g *Gateway) requirePermission(pattern string, handler apiHandler) apiHandler {
+func (g *Gateway) requirePermission(pattern string, handler httpapi.Handler) httpapi.Handler {
 	permitted := permissions[pattern]
 	if permitted == anyCaller {
 		return handler
@@ -44,33 +39,33 @@ func (g *Gateway) requirePermission(pattern string, handler apiHandler) apiHandl
 			kinds, suffix = sessionKinds, " in a token that is no session token"
 		}
 		if permitted&kinds[claims.Role] == 0 {
-			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s%s", claims.Role,
+			return nil, httpapi.NewError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s%s", claims.Role,
 				permitted.describeRoles(), suffix)
 		}
 		// The actor precedes the check, whose reads count as the student's.
-		ctx = attachActor(ctx, &claims)
+		ctx = httpapi.AttachActor(ctx, &claims)
 		if !claims.Role.ManagesClasses() && strings.Contains(pattern, " "+classPath) {
 			if err := g.checkClassScope(ctx, &claims, request); err != nil {
 				return nil, err
 			}
 		}
-		return handler(context.WithValue(ctx, claimsKey{}, claims), request)
+		return handler(httpapi.WithClaims(ctx, claims), request)
 	}
 }
 
 // checkClassScope returns a 403 error unless a person's token covers the class of request. Where the decision depends on the class's
 // record, the request then has its ID in the parameter "id", so that the handler cannot reach another class with the same name.
 func (g *Gateway) checkClassScope(ctx context.Context, claims *auth.Claims, request *http.Request) error {
-	parameter, err := parseParameter(request, "id", 32, "the ID of a class")
+	parameter, err := httpapi.ParseParameter(request, "id", 32, "the ID of a class")
 	name, id := request.PathValue("name"), class.ID(parameter)
 	switch {
 	case claims.Course == "" && !claims.AllowsClassName(name):
-		return newError(http.StatusForbidden, api.CodeForbidden, "token has role %s in class %q, expected class %q", claims.Role,
+		return httpapi.NewError(http.StatusForbidden, api.CodeForbidden, "token has role %s in class %q, expected class %q", claims.Role,
 			claims.Class, name)
 	case err != nil:
 		return err
 	case claims.SessionClass != 0 && id != claims.SessionClass:
-		return newError(http.StatusForbidden, api.CodeForbidden, `parameter "id" is %d, expected %d for this session token`, id,
+		return httpapi.NewError(http.StatusForbidden, api.CodeForbidden, `parameter "id" is %d, expected %d for this session token`, id,
 			claims.SessionClass)
 	case claims.SessionClass != 0 || claims.Course == "" && id == 0:
 		return nil
@@ -86,17 +81,17 @@ func (g *Gateway) checkClassScope(ctx context.Context, claims *auth.Claims, requ
 		query := request.URL.Query()
 		query.Set("id", fmt.Sprint(requested.ID))
 		request.URL.RawQuery, claims.Class = query.Encode(), name
-		return checkCourse(claims, requested)
+		return httpapi.CheckCourse(claims, requested)
 	}
 	newest, err := g.resolveClass(ctx, name, 0, usesCache)
 	if err == nil && newest.Course != requested.Course && usesCache {
 		// The cached class can be the predecessor of the requested one.
 		var record directory.ClassRecord
-		record, err = g.lookUpRecord(ctx, name, 0)
-		newest = ConvertRecord(record)
+		record, err = g.Store.LookUpRecord(ctx, name, 0)
+		newest = store.ConvertRecord(record)
 	}
 	if err == nil && newest.Course != requested.Course {
-		return newError(http.StatusForbidden, api.CodeForbidden,
+		return httpapi.NewError(http.StatusForbidden, api.CodeForbidden,
 			"class %q with ID %d is in another course than the newest class with that name, so it needs a token of its course", name, id)
 	}
 	return err
@@ -104,13 +99,13 @@ func (g *Gateway) checkClassScope(ctx context.Context, claims *auth.Claims, requ
 
 // resolveClass returns the class with name and id, which may have ended. An id of 0 selects the newest.
 func (g *Gateway) resolveClass(ctx context.Context, name string, id class.ID, usesCache bool) (api.Class, error) {
-	findRecord := g.lookUpRecord
+	findRecord := g.Store.LookUpRecord
 	if usesCache {
-		if running, isRunning := g.classes.getSnapshot().classes[name]; isRunning && (id == 0 || id == running.ID) {
+		if running, isRunning := g.Store.Classes.GetSnapshot().Classes[name]; isRunning && (id == 0 || id == running.ID) {
 			return running, nil
 		}
-		findRecord = g.loadRecord
+		findRecord = g.Store.LoadRecord
 	}
 	record, err := findRecord(ctx, name, id)
-	return ConvertRecord(record), err
+	return store.ConvertRecord(record), err
 }

@@ -11,12 +11,13 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/gatewaytest"
 	"zuhra.academy/classroom/internal/link"
 )
 
 // reusedNameDirectory lists class 1 before the newest class, which has ID 2.
 type reusedNameDirectory struct {
-	fakeDirectory
+	gatewaytest.Directory
 	isEarlierDeleted bool
 }
 
@@ -33,10 +34,10 @@ func TestDeletionOfAReusedNameNeedsAnID(t *testing.T) {
 		query, expectedCode string
 		isEarlierDeleted    bool
 	}{{"", api.CodeRefused, false}, {"id=0", api.CodeRefused, false}, {"id=2", "", false}, {"", "", true}} {
-		g := &Gateway{config: Config{Directory: &reusedNameDirectory{isEarlierDeleted: test.isEarlierDeleted}}}
+		g := newGatewayWithDirectory(&reusedNameDirectory{isEarlierDeleted: test.isEarlierDeleted})
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/?"+test.query, nil)
 		request.SetPathValue("name", "physics")
-		if _, err := g.deleteAttendance(t.Context(), request); getErrorCode(err) != test.expectedCode {
+		if _, err := g.Removals.DeleteAttendance(t.Context(), request); getErrorCode(err) != test.expectedCode {
 			t.Errorf("%+v: error = %v", test, err)
 		}
 	}
@@ -45,7 +46,7 @@ func TestDeletionOfAReusedNameNeedsAnID(t *testing.T) {
 // unreportedStartDirectory has an ended class whose start only its shard knows. A deletion leaves the record unmarked, as an interrupted
 // one does.
 type unreportedStartDirectory struct {
-	fakeDirectory
+	gatewaytest.Directory
 	readErr, commandErr error
 	milestones          directory.Milestones
 	// precedesEventLog is set for a class that ended before disk format 8.
@@ -89,11 +90,11 @@ func TestClassIsDeletedOnlyAfterItsStartIsInTheEventLog(t *testing.T) {
 		"shard is down":        {&unreportedStartDirectory{readErr: context.DeadlineExceeded}, false, 0},
 		"commit fails":         {&unreportedStartDirectory{commandErr: context.DeadlineExceeded}, false, 0},
 	} {
-		g, stores := &Gateway{config: Config{Directory: test.stores}}, test.stores
+		g, stores := newGatewayWithDirectory(test.stores), test.stores
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
 		request.SetPathValue("name", "physics")
 		for attempt := range 2 {
-			_, err := g.deleteAttendance(t.Context(), request)
+			_, err := g.Removals.DeleteAttendance(t.Context(), request)
 			if (err == nil) != test.expectsDeletion || stores.isDeleted != test.expectsDeletion ||
 				stores.milestones != test.expectedMilestones {
 				t.Errorf("%s, attempt %d: error = %v, isDeleted = %t and milestones = %b, expected %t and %b", name, attempt, err,
@@ -104,8 +105,8 @@ func TestClassIsDeletedOnlyAfterItsStartIsInTheEventLog(t *testing.T) {
 }
 
 func TestAttendanceThatOnlyTheShardHasDeletedIsNotFinalized(t *testing.T) {
-	g := &Gateway{config: Config{Directory: &unreportedStartDirectory{isDeleted: true}}}
-	reached := g.observeMilestones(t.Context(), directory.ClassRecord{Ended: true, Milestones: directory.MilestoneStarted})
+	g := newGatewayWithDirectory(&unreportedStartDirectory{isDeleted: true})
+	reached := g.Milestones.ObserveMilestones(t.Context(), directory.ClassRecord{Ended: true, Milestones: directory.MilestoneStarted})
 	if expected := directory.MilestoneStarted | directory.MilestoneEnded | directory.MilestoneSettled; reached != expected {
 		t.Errorf("milestones = %b, expected %b", reached, expected)
 	}

@@ -18,7 +18,7 @@ func TestDownloadOfAnEarlierReleaseSurvivesTheErasureOfAViewer(t *testing.T) {
 	stores.classes[0].record.Recording = directory.RecordingSettings{Revision: 1, HiddenUsers: []class.UserID{"viewer"}}
 	checkDownload := func(query string) bool {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?id=1&erased_voice_count=0"+query, nil)
-		status, _ := requireValue(g.newDownloadHandler()(t.Context(), request)).(api.DownloadStatus)
+		status, _ := requireValue(g.Recordings.NewDownloadHandler()(t.Context(), request)).(api.DownloadStatus)
 		return status.IsCurrent
 	}
 	if !checkDownload("&erased_name_count=0") {

@@ -12,7 +12,7 @@ import (
 
 // sendGetRequest requests path with a token of user in the class "physics".
 func sendGetRequest(t *testing.T, g *Gateway, role auth.Role, user class.UserID, path string) *httptest.ResponseRecorder {
-	token := requireValue(g.issueToken(t.Context(), api.TokenRequest{Class: "physics", Role: role, User: user})).Token
+	token := requireValue(g.Tokens.IssueToken(t.Context(), api.TokenRequest{Class: "physics", Role: role, User: user})).Token
 	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+token)
 	g.ServeHTTP(response, request)

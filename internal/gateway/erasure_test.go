@@ -25,6 +25,7 @@ import (
 	"zuhra.academy/classroom/internal/floor/tombstone"
 	"zuhra.academy/classroom/internal/gateway/erasure"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
@@ -45,7 +46,7 @@ type erasedClass struct {
 
 // erasureStores is a directory and a recorder. The ID of a class is its index plus 1.
 type erasureStores struct {
-	Directory
+	store.Directory
 	mutex     sync.Mutex
 	classes   []erasedClass
 	recorders *replay.Recorders
@@ -176,7 +177,7 @@ func startErasureStores(classes ...erasedClass) (*erasureStores, *Gateway) {
 func requestErasure(t *testing.T, g *Gateway, course string) api.ErasurePage {
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/?course="+course, nil)
 	request.SetPathValue("user", "u1")
-	page, _ := requireValue(g.eraseStudent(t.Context(), request)).(api.ErasurePage)
+	page, _ := requireValue(g.Removals.EraseStudent(t.Context(), request)).(api.ErasurePage)
 	return page
 }
 

@@ -5,11 +5,9 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,8 +19,10 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/enrolment"
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/gatewaytest"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 )
@@ -39,67 +39,11 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-type fakeDirectory struct {
-	sync.Mutex
-	classes map[string]api.Class
-	lastID  class.ID
-	err     error
-
-	lifecycle floor.LifecycleReport
-	// lifecycleByClass overrides lifecycle.
-	lifecycleByClass   map[class.ID]floor.LifecycleReport
-	lifecycleReadCount int
-	lifecycleErr       error
-	clockOffset        time.Duration
-}
-
-func (d *fakeDirectory) CreateClass(_ context.Context, record directory.ClassRecord) (api.Class, error) {
-	d.Lock()
-	defer d.Unlock()
-	if _, exists := d.classes[record.Name]; !exists && d.err == nil {
-		d.lastID++
-		record.Route.ID = d.lastID
-		d.classes[record.Name] = ConvertRecord(record)
-	}
-	return d.classes[record.Name], d.err
-}
-
-func (d *fakeDirectory) ListClasses(context.Context) ([]api.Class, error) {
-	d.Lock()
-	defer d.Unlock()
-	if d.err != nil {
-		return nil, d.err
-	}
-	return slices.Collect(maps.Values(d.classes)), nil
-}
-
-func (d *fakeDirectory) EndClass(_ context.Context, name string, id class.ID) (bool, error) {
-	d.Lock()
-	defer d.Unlock()
-	running, found := d.classes[name]
-	if id != 0 && id != running.ID {
-		return false, d.err
-	}
-	delete(d.classes, name)
-	return found, d.err
-}
-
-func (d *fakeDirectory) EndAbandonedClass(ctx context.Context, running api.Class, _ class.Lifecycle) error {
-	_, err := d.EndClass(ctx, running.Name, running.ID)
-	return err
-}
-
-func (d *fakeDirectory) SubmitRequest(context.Context, link.ClassRoute, class.Request) error {
-	d.Lock()
-	defer d.Unlock()
-	return d.err
-}
-
 // fixture is a gateway in region north, with the class "physics".
 type fixture struct {
 	*Gateway
 	api        *api.Client
-	directory  *fakeDirectory
+	directory  *gatewaytest.Directory
 	signingKey ed25519.PrivateKey
 }
 
@@ -131,7 +75,8 @@ func newFixtureWithLogEpochs(t testing.TB, getLogEpoch func(uint8) (link.LogEpoc
 		relay.PublicMediaAddress = netip.AddrPortFrom(publicAddress, relay.MediaAddress.Port())
 	}
 	secrets := requireValue(cluster.LoadSecrets(cluster.GetNode(1)))
-	f := &fixture{directory: &fakeDirectory{classes: make(map[string]api.Class)}, signingKey: requireValue(cluster.LoadTokenSigningKey())}
+	f := &fixture{directory: &gatewaytest.Directory{Classes: make(map[string]api.Class)},
+		signingKey: requireValue(cluster.LoadTokenSigningKey())}
 	tokens := &auth.TokenVerifier{Tickets: secrets.Tickets}
 	tokens.SetKeys(secrets.TokenKeys...)
 	clock := &enrolment.Clock{}
@@ -204,7 +149,7 @@ func TestJoinReturnsTicketAndNodes(t *testing.T) {
 func TestJoinAvoidsRelayWithoutReports(t *testing.T) {
 	f := newFixture(t)
 	reporter := f.config.Cluster.GetNodes(config.RoleRelay)[1].ID
-	f.HandleLoadReports(reporter, placement.Report{Relay: reporter})
+	f.Fleet.HandleLoadReports(reporter, placement.Report{Relay: reporter})
 	if relays := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "north")).Relays; len(relays) != 2 ||
 		relays[0].Node != reporter || relays[1].Region != "north" {
 		t.Errorf("relays = %+v, expected the one in south to be active, and the silent one as a last resort", relays)
@@ -214,7 +159,7 @@ func TestJoinAvoidsRelayWithoutReports(t *testing.T) {
 func TestKnownClassAdmitsViewersWithoutFloorControl(t *testing.T) {
 	f := newFixture(t)
 	f.directory.Lock()
-	f.directory.err = errors.New("no quorum")
+	f.directory.Err = errors.New("no quorum")
 	f.directory.Unlock()
 	if _, err := f.joinAs(t.Context(), "unknown", auth.RoleStudent, ""); getErrorCode(err) != api.CodeUnavailable {
 		t.Errorf("unknown class: error = %v, expected code unavailable", err)
@@ -269,7 +214,7 @@ func TestBadRequestsGetJSONErrors(t *testing.T) {
 		{"POST /v1/join", "", encodeJoin("abc", ""), 401, "token is malformed"},
 		{"POST /v1/join", "", encodeJoin(admin, ""), 403, "cannot join"},
 		{"POST /v1/join", "", encodeJoin(f.signToken("biology", auth.RoleStudent), ""), 404, `"biology"`},
-		{"POST /v1/join", "", encodeJoin(strings.Repeat("x", maxBodySize), ""), 413, "exceeds 16384 bytes"},
+		{"POST /v1/join", "", encodeJoin(strings.Repeat("x", httpapi.MaxBodySize), ""), 413, "exceeds 16384 bytes"},
 		{"GET /v1/join", "", "", 404, "no operation GET /v1/join"},
 		{"GET /v1/classes", "", "", 401, "Authorization"},
 		{"POST /v1/classes", student, `{"name":"x"}`, 403, "role student"},
@@ -319,4 +264,9 @@ func BenchmarkJoin(b *testing.B) {
 			b.Fatal(response.Body)
 		}
 	}
+}
+
+// newGatewayWithDirectory returns a gateway that does not run, in a cluster without nodes.
+func newGatewayWithDirectory(floor store.Directory) *Gateway {
+	return New(Config{Cluster: &config.Cluster{}, Directory: floor})
 }

@@ -14,7 +14,7 @@ type unreadyHealth struct {
 	api.Error
 }
 
-func (h unreadyHealth) writeReply(w http.ResponseWriter) {
+func (h unreadyHealth) WriteReply(w http.ResponseWriter) {
 	w.WriteHeader(http.StatusServiceUnavailable)
 	// Writing fails only if the client has gone.
 	_ = json.NewEncoder(w).Encode(h)
@@ -24,7 +24,7 @@ func (h unreadyHealth) writeReply(w http.ResponseWriter) {
 func (g *Gateway) checkHealth(context.Context, *http.Request) (any, error) {
 	var problem string
 	switch {
-	case !g.IsReady():
+	case !g.Store.IsReady():
 		problem = "the gateway has not read the class directory since its start, and admits nobody"
 	case g.config.Tokens.LacksKeySet():
 		problem = "the gateway has fetched no key from jwks_url, and admits nobody with the sign-in's tokens"

@@ -28,7 +28,7 @@ func TestHealthFailsWhileTheGatewayAdmitsNobody(t *testing.T) {
 		}
 	}
 	requireStatus(http.StatusServiceUnavailable)
-	restarted.classes.readDirectory(t.Context())
+	restarted.Store.Classes.ReadDirectory(t.Context())
 	requireStatus(http.StatusOK)
 
 	signIn := httptest.NewServer(http.NotFoundHandler())

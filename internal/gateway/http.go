@@ -1,13 +1,10 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	_ "embed"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"regexp"
@@ -19,14 +16,16 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/gateway/erasure"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
+	"zuhra.academy/classroom/internal/gateway/materials"
 	"zuhra.academy/classroom/internal/gateway/operator"
 	"zuhra.academy/classroom/internal/gateway/quizfile"
+	"zuhra.academy/classroom/internal/gateway/recordings"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/gateway/reports"
 	"zuhra.academy/classroom/internal/gateway/slideimage"
+	"zuhra.academy/classroom/internal/gateway/store"
 )
-
-// maxBodySize is many times the size of a join request with a long token.
-const maxBodySize = 16 << 10
 
 // maxClassReportCount bounds the boards, and separately the attendance reports, of one class that are in memory.
 const maxClassReportCount = 2
@@ -42,19 +41,16 @@ var crossOriginPaths = []string{
 //go:embed openapi.yaml
 var openAPIDescription []byte
 
-// apiHandler returns the value to send as JSON, or an error, usually a *api.Error.
-type apiHandler func(ctx context.Context, request *http.Request) (any, error)
-
 // uncleanPathPattern matches the API's paths that http.ServeMux would redirect to another resource, with the same method.
 var uncleanPathPattern = regexp.MustCompile(`^/+v1/.*(//|/\.\.?(/|$))`)
 
 func refuseUncleanPath(_ context.Context, request *http.Request) (any, error) {
-	return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+	return nil, httpapi.NewError(http.StatusBadRequest, api.CodeInvalidRequest,
 		`path %q has an empty segment, "." or "..", expected a name or an ID, with such dots as %%2E`, request.URL.EscapedPath())
 }
 
 func refuseUnknownOperation(_ context.Context, request *http.Request) (any, error) {
-	return nil, newError(http.StatusNotFound, api.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
+	return nil, httpapi.NewError(http.StatusNotFound, api.CodeNotFound, "the API has no operation %s %s", request.Method, request.URL.Path)
 }
 
 // ServeHTTP implements http.Handler.
@@ -82,8 +78,8 @@ func (g *Gateway) MountHandler(path string, handler http.Handler) {
 func (g *Gateway) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, request *http.Request) {
-		urls := g.listPublicURLs()
-		if baseURL := g.layout.Load().cluster.AssetBaseURL; baseURL != "" {
+		urls := g.Fleet.ListPublicURLs()
+		if baseURL := g.Fleet.GetCluster().AssetBaseURL; baseURL != "" {
 			urls = append(urls, strings.TrimSuffix(baseURL, "/")+"/")
 		}
 		if len(urls) > 0 {
@@ -116,140 +112,127 @@ func (g *Gateway) newMux() *http.ServeMux {
 }
 
 // getOperations returns the JSON operations by their pattern. openapi.yaml describes each, and permissions says who may call it.
-func (g *Gateway) getOperations() map[string]apiHandler {
-	limitReplies := newClassLimiter(maxClassReportCount).limitReplies
-	limitBoards := newClassLimiter(maxClassReportCount).limitReplies
-	operations := map[string]apiHandler{
-		"POST " + api.JoinPath:    decodeBody(g.joinClass),
-		"POST " + api.ClassesPath: decodeBody(g.createClass),
-		"GET " + api.ClassesPath:  g.findRunningClasses,
-		"PATCH " + classPath:      g.updateClass,
-		"GET " + classPath:        g.getClassInfo,
-		"DELETE " + classPath:     g.deleteClass,
-		"GET " + boardPDFPath:     limitBoards(g.getBoardPDF),
+func (g *Gateway) getOperations() map[string]httpapi.Handler {
+	limitReplies := httpapi.NewClassLimiter(maxClassReportCount).LimitReplies
+	limitBoards := httpapi.NewClassLimiter(maxClassReportCount).LimitReplies
+	operations := map[string]httpapi.Handler{
+		"POST " + api.JoinPath:    httpapi.DecodeBody(g.Joins.JoinClass),
+		"POST " + api.ClassesPath: httpapi.DecodeBody(g.Timetable.CreateClass),
+		"GET " + api.ClassesPath:  g.Timetable.FindRunningClasses,
+		"PATCH " + classPath:      g.Timetable.UpdateClass,
+		"GET " + classPath:        g.Timetable.GetClassInfo,
+		"DELETE " + classPath:     g.Timetable.DeleteClass,
+		"GET " + boardPDFPath:     limitBoards(g.Reports.GetBoardPDF),
 		"GET " + api.HealthPath:   g.checkHealth,
-		"GET " + api.StatusPath:   func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) },
+		"GET " + api.StatusPath:   func(ctx context.Context, _ *http.Request) (any, error) { return g.Cluster.GetStatus(ctx) },
 		"POST " + api.NodesPath + "/{name}/drain": func(ctx context.Context, request *http.Request) (any, error) {
-			return struct{}{}, g.drainNode(ctx, request.PathValue("name"))
+			return struct{}{}, g.Cluster.DrainNode(ctx, request.PathValue("name"))
 		},
-		"POST " + api.TokensPath:        decodeBody(g.issueToken),
-		"GET " + personPath:             g.findPerson,
-		"DELETE " + personPath:          g.newExclusionHandler(class.RequestRemove),
-		"PUT " + personPath + "/ban":    g.newExclusionHandler(class.RequestBan),
-		"DELETE " + personPath + "/ban": g.newExclusionHandler(class.RequestUnban),
+		"POST " + api.TokensPath:        httpapi.DecodeBody(g.Tokens.IssueToken),
+		"GET " + personPath:             g.Cluster.FindPerson,
+		"DELETE " + personPath:          g.Joins.NewExclusionHandler(class.RequestRemove),
+		"PUT " + personPath + "/ban":    g.Joins.NewExclusionHandler(class.RequestBan),
+		"DELETE " + personPath + "/ban": g.Joins.NewExclusionHandler(class.RequestUnban),
 
-		"PUT " + slidePath:    g.putSlide,
-		"DELETE " + slidePath: g.deleteSlide,
+		"PUT " + slidePath:    g.Materials.PutSlide,
+		"DELETE " + slidePath: g.Materials.DeleteSlide,
 
-		"GET " + attendancePath:    limitReplies(g.getAttendance),
-		"GET " + attendanceCSVPath: limitReplies(g.getAttendanceCSV),
-		"DELETE " + attendancePath: g.confirmRemoval(g.deleteAttendance, true),
+		"GET " + attendancePath:    limitReplies(g.Reports.GetAttendance),
+		"GET " + attendanceCSVPath: limitReplies(g.Reports.GetAttendanceCSV),
+		"DELETE " + attendancePath: g.Removals.ConfirmRemoval(g.Removals.DeleteAttendance, true),
 
-		"GET " + api.CapacityPath: g.serveCapacity,
-		"GET " + usagePath:        g.getClassUsage,
+		"GET " + api.CapacityPath: g.Cluster.ServeCapacity,
+		"GET " + usagePath:        g.Cluster.GetClassUsage,
 
-		"POST " + enrolment.Path:                   decodeBody(g.enrolNode),
-		"POST " + api.JoinTokensPath:               decodeBody(g.createJoinToken),
-		"DELETE " + api.JoinTokensPath + "/{name}": g.revokeJoinToken,
-		"GET " + api.MembersPath:                   g.getMembership,
-		"DELETE " + api.MembersPath + "/{name}":    g.revokeMember,
-		"POST " + api.ConfirmationPath:             g.confirmMembership,
+		"POST " + enrolment.Path:                   httpapi.DecodeBody(g.Cluster.EnrolNode),
+		"POST " + api.JoinTokensPath:               httpapi.DecodeBody(g.Cluster.CreateJoinToken),
+		"DELETE " + api.JoinTokensPath + "/{name}": g.Cluster.RevokeJoinToken,
+		"GET " + api.MembersPath:                   g.Cluster.GetMembership,
+		"DELETE " + api.MembersPath + "/{name}":    g.Cluster.RevokeMember,
+		"POST " + api.ConfirmationPath:             g.Cluster.ConfirmMembership,
 
-		"GET " + questionsPath:    g.newQuestionsHandler(limitReplies),
-		"GET " + questionsCSVPath: limitReplies(g.getQuestionsCSV),
+		"GET " + questionsPath:    g.Reports.NewQuestionsHandler(limitReplies),
+		"GET " + questionsCSVPath: limitReplies(g.Reports.GetQuestionsCSV),
 
-		"GET " + quizzesPath:  g.getQuizzes,
-		"PUT " + quizzesPath:  g.changeQuizzes,
-		"POST " + quizzesPath: g.changeQuizzes,
-		"GET " + rankingPath:  g.getRanking,
+		"GET " + quizzesPath:  g.Materials.GetQuizzes,
+		"PUT " + quizzesPath:  g.Materials.ChangeQuizzes,
+		"POST " + quizzesPath: g.Materials.ChangeQuizzes,
+		"GET " + rankingPath:  g.Reports.GetRanking,
 
-		"GET " + lateAnswersPath:  limitReplies(g.getLateAnswers),
-		"POST " + lateAnswersPath: g.acceptLateAnswers,
+		"GET " + lateAnswersPath:  limitReplies(g.Reports.GetLateAnswers),
+		"POST " + lateAnswersPath: g.Reports.AcceptLateAnswers,
 
-		"POST " + api.TicketStatusPath: decodeBody(g.getTicketStatus),
+		"POST " + api.TicketStatusPath: httpapi.DecodeBody(g.Joins.GetTicketStatus),
 
-		"GET " + notesPath:      g.listNotes,
-		"GET " + notesPagePath:  g.getNotesPage,
-		"GET " + notesSlidePath: g.getNotesSlide,
-		"GET " + slideImagePath: g.getSlideImage,
-		"GET " + notesPDFPath:   g.getNotesPDF,
-		"GET " + ownResultsPath: g.getOwnResults,
+		"GET " + notesPath:      g.Reports.ListNotes,
+		"GET " + notesPagePath:  g.Reports.GetNotesPage,
+		"GET " + notesSlidePath: g.Reports.GetNotesSlide,
+		"GET " + slideImagePath: g.Materials.GetSlideImage,
+		"GET " + notesPDFPath:   g.Reports.GetNotesPDF,
+		"GET " + ownResultsPath: g.Reports.GetOwnResults,
 
-		"GET " + encoderPath: g.getEncoder,
+		"GET " + encoderPath: g.Cluster.GetEncoder,
 
-		"GET " + coursePath:      g.getCourse,
-		"GET " + api.EventsPath:  g.listEvents,
-		"DELETE " + studentPath:  g.eraseStudent,
-		"POST " + undeletionPath: g.revokeDeletion,
+		"GET " + coursePath:      g.Timetable.GetCourse,
+		"GET " + api.EventsPath:  g.Milestones.ListEvents,
+		"DELETE " + studentPath:  g.Removals.EraseStudent,
+		"POST " + undeletionPath: g.Removals.RevokeDeletion,
 
-		"GET " + api.EndedClassesPath: g.listEndedClasses,
-		"GET " + auditPath:            g.getAuditPage,
-		"GET " + logPath:              g.getLogPage,
+		"GET " + api.EndedClassesPath: g.Timetable.ListEndedClasses,
+		"GET " + auditPath:            g.Reports.GetAuditPage,
+		"GET " + logPath:              g.Reports.GetLogPage,
 	}
 	maps.Copy(operations, g.getRecordingOperations())
 	return operations
 }
 
 func (g *Gateway) getHealth() api.Health {
-	snapshot := g.classes.getSnapshot()
+	snapshot := g.Store.Classes.GetSnapshot()
 	return api.Health{
 		Node:               g.config.Self.Name,
 		Region:             g.config.Self.Region,
-		DirectoryReachable: snapshot.classes != nil && snapshot.err == nil,
-		RelayCount:         len(g.layout.Load().topology.Relays),
+		DirectoryReachable: snapshot.Classes != nil && snapshot.Err == nil,
+		RelayCount:         len(g.Fleet.GetTopology().Relays),
 		LiveRelayCount:     g.GetStats().LiveRelayCount,
-		GatewayURLs:        g.listPublicURLs(),
+		GatewayURLs:        g.Fleet.ListPublicURLs(),
 	}
-}
-
-// listPublicURLs starts with the gateways of this region, which assign the same relays as this one.
-func (g *Gateway) listPublicURLs() []string {
-	var local, remote []string
-	for _, node := range g.layout.Load().cluster.Nodes {
-		if node.PublicURL != "" && node.Region == g.config.Self.Region {
-			local = append(local, node.PublicURL)
-		} else if node.PublicURL != "" {
-			remote = append(remote, node.PublicURL)
-		}
-	}
-	return append(local, remote...)
 }
 
 func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Duration) {
 	if request.Pattern == "PUT "+slidePath {
-		return slideimage.MaxFileSize, uploadTimeout
+		return slideimage.MaxFileSize, materials.UploadTimeout
 	}
 	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) || request.Pattern == "GET "+ownResultsPath ||
 		strings.HasPrefix(request.Pattern, "GET "+questionsPath) || request.Pattern == "GET "+rankingPath ||
 		request.Pattern == "GET "+lateAnswersPath {
-		return maxBodySize, attendanceTimeout
+		return httpapi.MaxBodySize, reports.AttendanceTimeout
 	}
 	if request.Pattern == "GET "+boardPDFPath || request.Pattern == "GET "+notesPDFPath {
-		return maxBodySize, boardPDFTimeout
+		return httpapi.MaxBodySize, reports.BoardPDFTimeout
 	}
 	if strings.HasPrefix(request.Pattern, "GET "+notesPath) {
-		return maxBodySize, notesTimeout
+		return httpapi.MaxBodySize, store.NotesTimeout
 	}
 	if strings.HasPrefix(request.Pattern, "DELETE "+api.StudentsPath) {
-		return maxBodySize, erasure.Timeout
+		return httpapi.MaxBodySize, erasure.Timeout
 	}
 	if request.Pattern == "PUT "+quizzesPath || request.Pattern == "POST "+quizzesPath {
-		return quizfile.MaxFileSize, attendanceTimeout
+		return quizfile.MaxFileSize, reports.AttendanceTimeout
 	}
 	if request.Pattern == "PUT "+captionsPath {
-		return maxCaptionsSize, uploadTimeout
+		return recordings.MaxCaptionsSize, materials.UploadTimeout
 	}
 	if strings.Contains(request.Pattern, recordingPath) {
-		return maxBodySize, replay.ReadTimeout
+		return httpapi.MaxBodySize, replay.ReadTimeout
 	}
-	return maxBodySize, directoryTimeout
+	return httpapi.MaxBodySize, httpapi.DirectoryTimeout
 }
 
-func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
+func (g *Gateway) encodeReply(handler httpapi.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
 		sizeLimit, timeout := getRequestLimits(request)
 		request.Body = http.MaxBytesReader(w, request.Body, sizeLimit)
-		ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), replyContextKey{}, request.Context()), timeout)
+		ctx, cancel := context.WithTimeout(httpapi.WithReply(request.Context(), request.Context(), timeout), timeout)
 		defer cancel()
 		reply, err := handler(ctx, request)
 		w.Header().Set("Content-Type", "application/json")
@@ -258,8 +241,8 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 		if _, path, _ := strings.Cut(request.Pattern, " "); slices.Contains(crossOriginPaths, path) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
-		if file, isFile := reply.(interface{ writeReply(http.ResponseWriter) }); isFile && err == nil {
-			file.writeReply(w)
+		if file, isFile := reply.(httpapi.FileWriter); isFile && err == nil {
+			file.WriteReply(w)
 			return
 		}
 		var body []byte
@@ -280,39 +263,18 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 	}
 }
 
-func decodeBody[Body, Reply any](handle func(context.Context, Body) (Reply, error)) apiHandler {
-	return func(ctx context.Context, request *http.Request) (any, error) {
-		data, err := io.ReadAll(request.Body)
-		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-			return nil, newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, "request body exceeds %d bytes", maxBodySize)
-		}
-		var body Body
-		decoder := json.NewDecoder(bytes.NewReader(data))
-		decoder.DisallowUnknownFields()
-		if err == nil {
-			err = decoder.Decode(&body)
-		}
-		if err == nil && len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
-			err = errors.New("data follows the JSON object")
-		}
-		if err != nil {
-			return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid JSON request body: %s", err)
-		}
-		ctx, cancel := restartTimeout(ctx, request)
-		defer cancel()
-		return handle(ctx, body)
+// getRecordingOperations returns the part of getOperations below recordingPath.
+func (g *Gateway) getRecordingOperations() map[string]httpapi.Handler {
+	return map[string]httpapi.Handler{
+		"GET " + recordingPath:       g.Recordings.GetManifest,
+		"GET " + recordingFilePath:   g.Recordings.GetRecordingFile,
+		"POST " + viewsPath:          g.Recordings.AddView,
+		"GET " + recordingAccessPath: g.Recordings.CheckAccess,
+		"PATCH " + recordingPath:     g.Recordings.SetRecordingState,
+		"PUT " + captionsPath:        g.Recordings.SetCaptions,
+		"DELETE " + captionsPath:     g.Recordings.DeleteCaptions,
+		"DELETE " + recordingPath:    g.Removals.ConfirmRemoval(g.Recordings.DeleteRecording, false),
+		"DELETE " + voicePath:        g.Removals.ConfirmRemoval(g.Recordings.EraseVoice, false),
+		"GET " + downloadPath:        g.Recordings.NewDownloadHandler(),
 	}
-}
-
-// restartTimeout returns ctx with the whole timeout of request from now. A handler calls it after reading the body, whose only limit
-// is its pace.
-func restartTimeout(ctx context.Context, request *http.Request) (context.Context, context.CancelFunc) {
-	_, timeout := getRequestLimits(request)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
-	context.AfterFunc(request.Context(), cancel)
-	return ctx, cancel
-}
-
-func newError(status int, code, format string, arguments ...any) error {
-	return &api.Error{Status: status, Code: code, Message: fmt.Sprintf(format, arguments...)}
 }

@@ -3,8 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"image"
-	"image/png"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +11,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"zuhra.academy/classroom/internal/gateway/gatewaytest"
+	"zuhra.academy/classroom/internal/gateway/materials"
 )
 
 // pipeListener accepts connections in memory, which work in virtual time.
@@ -65,14 +66,6 @@ func startHTTP2Server(t *testing.T, handler http.Handler, readableSize int) *htt
 		return &stallingConnection{client, readableSize}, nil
 	}
 	return &http.Client{Transport: &http.Transport{Protocols: &protocols, DialContext: dial, MaxConnsPerHost: 1}}
-}
-
-func encodePaddedImage(t *testing.T, paddingSize int) []byte {
-	var file bytes.Buffer
-	if err := png.Encode(&file, image.NewGray(image.Rect(0, 0, 16, 9))); err != nil {
-		t.Fatal(err)
-	}
-	return append(file.Bytes(), make([]byte, paddingSize)...)
 }
 
 func TestWaitingUploadsDoNotBlockTheirHTTP2Connection(t *testing.T) {
@@ -132,12 +125,12 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 }
 
 func TestSlowUploadsHaveNoOverallTimeout(t *testing.T) {
-	f, file := newFixture(t), encodePaddedImage(t, 2<<20)
+	f, file := newFixture(t), gatewaytest.EncodePaddedImage(t, 2<<20)
 	synctest.Test(t, func(t *testing.T) {
 		var uploads sync.WaitGroup
 		g := New(f.config)
 		go g.Run(t.Context())
-		for range maxClassUploadCount + 1 {
+		for range materials.MaxClassUploadCount + 1 {
 			uploads.Go(func() {
 				request := httptest.NewRequest(http.MethodPut, "/v1/classes/physics/pages/0/slide", slowReader{bytes.NewReader(file)})
 				request.Header.Set("Authorization", "Bearer "+f.api.AdminToken)

@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/milestones"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
@@ -54,11 +55,13 @@ func TestEventsAreReleasedOnlyAfterTheRecordingIsReady(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			record := directory.ClassRecord{
 				Route: link.ClassRoute{ID: 1, Cores: link.Cores{1}}, Ended: true, Milestones: directory.MilestoneStarted,
-				EndUnixSeconds: uint32(time.Now().Add(-2 * emptyRecordingTimeout).Unix()), Schedule: directory.Schedule{IsRecorded: true},
+				EndUnixSeconds: uint32(time.Now().Add(-2 * milestones.EmptyRecordingTimeout).Unix()),
+				Schedule:       directory.Schedule{IsRecorded: true},
 			}
-			g := &Gateway{config: Config{Directory: stores}, getLibrary: func() *replay.Library { return library }}
+			g := newGatewayWithDirectory(stores)
+			g.Recordings.GetLibrary = func() *replay.Library { return library }
 			for range 5 {
-				reached := g.observeMilestones(t.Context(), record)
+				reached := g.Milestones.ObserveMilestones(t.Context(), record)
 				if stores.isReleased && (reached&^record.Milestones)&directory.MilestoneRecordingReady != 0 {
 					t.Errorf("%s: the release precedes the commit of MilestoneRecordingReady", name)
 				}

@@ -11,17 +11,6 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-func TestProblemsNameAReplicaThatOnlyItsLeaderKnowsToLag(t *testing.T) {
-	cluster := api.ClusterStatus{Nodes: []api.NodeStatus{
-		{ID: 1, Name: "floor-1", Report: &status.Report{Replicas: []status.Replica{{IsServing: true, LaggingFollowers: []link.NodeID{2}}}}},
-		{ID: 2, Name: "floor-2", Report: &status.Report{Replicas: []status.Replica{{IsServing: true, Leader: 1}}}},
-	}}
-	markLaggingReplicas(cluster.Nodes)
-	if problems := findProblems(&cluster); !slices.Equal(problems, []string{"floor-2 does not serve: catching up"}) {
-		t.Errorf("problems = %q, expected one about floor-2", problems)
-	}
-}
-
 func TestStatusTakesTheLeadersWordOnALaggingReplica(t *testing.T) {
 	gatewayConfig := newFixture(t).config
 	floors := gatewayConfig.Cluster.GetNodes(config.RoleFloor)
@@ -32,7 +21,7 @@ func TestStatusTakesTheLeadersWordOnALaggingReplica(t *testing.T) {
 		}
 		return &status.Report{IsReady: true, Replicas: []status.Replica{replica}}, nil
 	}
-	reply, _ := requireValue(New(gatewayConfig).getStatus(t.Context())).(api.ClusterStatus)
+	reply, _ := requireValue(New(gatewayConfig).Cluster.GetStatus(t.Context())).(api.ClusterStatus)
 	if expected := floors[1].Name + " does not serve: catching up"; !slices.Contains(reply.Problems, expected) {
 		t.Errorf("problems = %q, expected %q", reply.Problems, expected)
 	}

@@ -11,13 +11,14 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
 
 // restoredStores is a floor control whose one ended class never started, and a recorder that answers with reply.
 type restoredStores struct {
-	Directory
+	store.Directory
 	record    directory.ClassRecord
 	recorders *replay.Recorders
 	reply     recording.Reply
@@ -62,15 +63,15 @@ func TestCourseListsALessonThatOnlyTheRecordersRemember(t *testing.T) {
 				Route: link.ClassRoute{ID: 1, LogEpoch: 1}, Ended: true, EndUnixSeconds: uint32(time.Now().Unix()),
 				Schedule: directory.Schedule{IsRecorded: true, Course: "physics"},
 			}
-			g := &Gateway{config: Config{Directory: stores}, classes: newClassCache(stores)}
-			g.getLibrary = func() *replay.Library { return library }
+			g := newGatewayWithDirectory(stores)
+			g.Recordings.GetLibrary = func() *replay.Library { return library }
 			for range 5 {
-				stores.record.Milestones |= g.observeMilestones(t.Context(), stores.record)
+				stores.record.Milestones |= g.Milestones.ObserveMilestones(t.Context(), stores.record)
 				stores.reply = test.laterReply
 				time.Sleep(time.Minute)
 			}
 			isSettled := stores.record.Milestones&(directory.MilestoneSettled|directory.MilestoneStarted) != 0
-			if earlier := g.readCourse(t.Context(), "physics", "").Earlier; len(earlier) != test.expectedCount || !isSettled {
+			if earlier := g.Timetable.ReadCourse(t.Context(), "physics", "").Earlier; len(earlier) != test.expectedCount || !isSettled {
 				t.Errorf("%s: the course has the earlier lessons %+v with the milestones %b, expected %d", name, earlier,
 					stores.record.Milestones, test.expectedCount)
 			}

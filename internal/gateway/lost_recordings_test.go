@@ -11,6 +11,8 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/recordings"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -20,15 +22,16 @@ func TestRecordingOfALostClassCanBePlayed(t *testing.T) {
 	for expected, summaries := range map[api.RecordingState]recording.Summaries{api.RecordingUnpublished: stored, "": nil} {
 		lost := erasedClass{record: directory.ClassRecord{Name: "lost-1", Ended: true}, summaries: summaries}
 		_, g := startErasureStores(lost)
-		g.config.GetLogEpoch = func(uint8) (link.LogEpoch, bool) { return 1, true }
+		g.Store.GetConfirmedEpoch = func(uint8) (link.LogEpoch, bool) { return 1, true }
 		// The library's caches have goroutines that outlive the test, so they start outside the bubble.
-		g.getLibrary()
+		g.Recordings.GetLibrary()
 		synctest.Test(t, func(t *testing.T) {
-			go g.adoptLostRecordings(t.Context())
-			time.Sleep(lostRecordingInterval + time.Second)
-			record := requireValue(g.lookUpRecord(t.Context(), "lost-1", 1))
-			if err := checkRecordingExists(&record); getRecordingState(&record) != expected || (err == nil) != (expected != "") {
-				t.Errorf("the state is %q and the error %v, expected the state %q", getRecordingState(&record), err, expected)
+			go g.Recordings.AdoptLostRecordings(t.Context())
+			time.Sleep(recordings.LostRecordingInterval + time.Second)
+			record := requireValue(g.Store.LookUpRecord(t.Context(), "lost-1", 1))
+			if err := recordings.CheckRecordingExists(&record); store.GetRecordingState(&record) != expected ||
+				(err == nil) != (expected != "") {
+				t.Errorf("the state is %q and the error %v, expected the state %q", store.GetRecordingState(&record), err, expected)
 			} else if err != nil && !strings.Contains(err.Error(), "lost its settings") {
 				t.Errorf("the error %q does not name the lost settings", err)
 			}
@@ -56,7 +59,7 @@ func TestManifestOfAReadyRecordingIsNeverEmpty(t *testing.T) {
 		"never had content":        {directory.MilestoneSettled, erasedClass{}, http.StatusOK},
 	} {
 		g := newGatewayWithRecording(t, test.stored, test.milestones)
-		_, err := g.getManifest(t.Context(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?id=1", nil))
+		_, err := g.Recordings.GetManifest(t.Context(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?id=1", nil))
 		status := http.StatusOK
 		if refusal, isRefused := errors.AsType[*api.Error](err); isRefused {
 			status = refusal.Status

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -18,12 +17,14 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/board"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/gatewaytest"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// notesDirectory adds a board to fakeDirectory's attendance. Page 0 is deleted, 1 was shown, and 2 was not.
+// notesDirectory adds a board to Directory's attendance. Page 0 is deleted, 1 was shown, and 2 was not.
 type notesDirectory struct {
-	Directory
+	store.Directory
 	slide               []byte
 	hasEnded, isDeleted bool
 	readCount           atomic.Int32
@@ -59,7 +60,7 @@ func (d *notesDirectory) ReadFile(ctx context.Context, route link.ClassRoute, fi
 
 func TestStudentsReadOnlyShownPagesAndTheirOwnResults(t *testing.T) {
 	f := newFixture(t)
-	directory, gatewayConfig := &notesDirectory{Directory: f.config.Directory, slide: encodePaddedImage(t, 0)}, f.config
+	directory, gatewayConfig := &notesDirectory{Directory: f.config.Directory, slide: gatewaytest.EncodePaddedImage(t, 0)}, f.config
 	gatewayConfig.Directory = directory
 	synctest.Test(t, func(t *testing.T) {
 		g := New(gatewayConfig)
@@ -103,42 +104,9 @@ func TestStudentsReadOnlyShownPagesAndTheirOwnResults(t *testing.T) {
 		}
 
 		directory.isDeleted = true
-		time.Sleep(changingNotesLifetime + time.Millisecond)
+		time.Sleep(store.ChangingNotesLifetime + time.Millisecond)
 		for _, suffix := range suffixes {
 			checkReply("a", "/physics"+suffix, http.StatusNotFound, "deleted")
 		}
-	})
-}
-
-func TestReadCacheSharesReadsAndBoundsItsSize(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cache, readCounts := newReadCache(100), map[string]int{}
-		checkReadCount := func(key string, expected int) {
-			t.Helper()
-			var requests sync.WaitGroup
-			for range 10 {
-				requests.Go(func() {
-					_, _ = loadCached(t.Context(), cache, key, time.Minute, func(context.Context) (result readResult[int], err error) {
-						time.Sleep(time.Millisecond)
-						readCounts[key]++
-						if key == "failing" {
-							err = errors.New("injected")
-						}
-						return readResult[int]{size: 50, lifetime: time.Minute}, err
-					})
-				})
-			}
-			if requests.Wait(); readCounts[key] != expected {
-				t.Errorf("key %q has been read %d times, expected %d", key, readCounts[key], expected)
-			}
-		}
-		for _, key := range []string{"a", "b", "a", "c", "b", "failing", "failing"} {
-			checkReadCount(key, 1)
-		}
-		checkReadCount("a", 2)
-		time.Sleep(failedReadLifetime)
-		checkReadCount("failing", 2)
-		time.Sleep(time.Minute)
-		checkReadCount("c", 2)
 	})
 }

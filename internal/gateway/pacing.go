@@ -4,15 +4,13 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"zuhra.academy/classroom/internal/gateway/httpapi"
 )
 
-// A client must move transferUnit bytes of a body or a reply in each timeout, or loses its connection. A phone at 40% loss
-// stalls for seconds, and the kernel accepts a reply in steps of a third of its buffer.
-const (
-	transferUnit = 32 << 10
-	bodyTimeout  = 10 * time.Second
-	replyTimeout = 30 * time.Second
-)
+// replyTimeout is the time in which a client must read httpapi.TransferUnit bytes of a reply. A phone at 40% loss stalls for seconds,
+// and the kernel accepts a reply in steps of a third of its buffer.
+const replyTimeout = 30 * time.Second
 
 // NewHTTP2Config returns the settings with which the gateway's queues and timeouts hold over HTTP/2.
 func NewHTTP2Config() *http.HTTP2Config {
@@ -45,7 +43,7 @@ func (w pacedWriter) Write(data []byte) (writtenSize int, err error) {
 	for isFirst := true; err == nil && (isFirst || writtenSize < len(data)); isFirst = false {
 		w.extendDeadline()
 		var size int
-		size, err = w.ResponseWriter.Write(data[writtenSize:min(writtenSize+transferUnit, len(data))])
+		size, err = w.ResponseWriter.Write(data[writtenSize:min(writtenSize+httpapi.TransferUnit, len(data))])
 		writtenSize += size
 	}
 	return writtenSize, err
@@ -63,7 +61,7 @@ type pacedBody struct {
 func (b *pacedBody) Read(buffer []byte) (int, error) {
 	// Setting a deadline fails only for a connection that has closed, which the read reports.
 	if b.remainingSize <= 0 {
-		b.remainingSize = transferUnit
+		b.remainingSize = httpapi.TransferUnit
 		_ = b.controller.SetReadDeadline(time.Now().Add(b.timeout))
 	}
 	size, err := b.ReadCloser.Read(buffer)

@@ -13,7 +13,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -31,15 +30,6 @@ func (f *fixture) startStalledUpload(t *testing.T, url, className string) net.Co
 	return sendRawRequest(t, url, fmt.Sprintf(
 		"PUT /v1/classes/%s/pages/0/slide HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\nx",
 		className, f.api.AdminToken, slideimage.MaxFileSize))
-}
-
-func (l *classLimiter) getRequestCount() (count int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, slots := range l.classes {
-		count += slots.referenceCount
-	}
-	return count
 }
 
 func TestStalledUploadsDoNotDelayAnotherClass(t *testing.T) {
@@ -64,7 +54,7 @@ func TestStalledUploadsDoNotDelayAnotherClass(t *testing.T) {
 				stalledCount++
 			}
 		}
-		for f.uploads.classes.getRequestCount() < stalledCount && ctx.Err() == nil {
+		for f.Materials.CountUploads() < stalledCount && ctx.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 		if _, err := f.api.SetSlide(ctx, "physics", 0, step.file); err != nil {
@@ -81,7 +71,7 @@ func TestStalledUploadTimesOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if count := f.uploads.classes.getRequestCount(); response.StatusCode != http.StatusRequestTimeout || count > 0 {
+	if count := f.Materials.CountUploads(); response.StatusCode != http.StatusRequestTimeout || count > 0 {
 		t.Errorf("status = %d with %d uploads left, expected 408 and none", response.StatusCode, count)
 	}
 }
@@ -104,42 +94,4 @@ func TestClientThatReadsNothingLosesItsReply(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Error("the handler is still writing")
 	}
-}
-
-func TestReportHoldsItsClassSlotUntilTheReplyIsWritten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		handler := newClassLimiter(1).limitReplies(func(context.Context, *http.Request) (any, error) { return struct{}{}, nil })
-		requestReport := func(className string, timeout time.Duration) (finishReply func(), err error) {
-			replyContext, finishReply := context.WithCancel(t.Context())
-			request := httptest.NewRequestWithContext(replyContext, http.MethodGet, "/", nil)
-			request.SetPathValue("name", className)
-			ctx, cancel := context.WithTimeout(replyContext, timeout)
-			defer cancel()
-			_, err = handler(ctx, request)
-			return finishReply, err
-		}
-		finishReply := requireValue(requestReport("physics", time.Minute))
-		requireValue(requestReport("algebra", time.Minute))
-		if _, err := requestReport("physics", 20*time.Millisecond); !errors.Is(err, errBusy) {
-			t.Errorf("error = %v while the first reply is unread, expected %v", err, errBusy)
-		}
-		finishReply()
-		requireValue(requestReport("physics", time.Minute))
-	})
-}
-
-func TestLargeImagesAreDecodedInTurnAndDelayNoSmallOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limits := newUploadLimits()
-		limits.largeConversions.TryAcquire(1)
-		for side, expected := range map[int]error{2000: nil, 2100: errBusy} {
-			var file bytes.Buffer
-			requireValue(0, png.Encode(&file, image.NewGray(image.Rect(0, 0, side, side))))
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			if _, err := limits.convertInTurn(ctx, file.Bytes()); !errors.Is(err, expected) {
-				t.Errorf("image of %d pixels a side: error = %v, expected %v", side, err, expected)
-			}
-		}
-	})
 }

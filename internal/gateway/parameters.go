@@ -5,9 +5,8 @@ import (
 	"net/http"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
 )
-
-const personPath = classPath + "/people/{user}"
 
 // queryParameters lists the parameters of each operation by its pattern. Other operations take none.
 var queryParameters = map[string][]string{
@@ -61,7 +60,7 @@ var queryParameters = map[string][]string{
 }
 
 // requireKnownParameters calls handler only if the query fits the operation with pattern.
-func requireKnownParameters(pattern string, handler apiHandler) apiHandler {
+func requireKnownParameters(pattern string, handler httpapi.Handler) httpapi.Handler {
 	return func(ctx context.Context, request *http.Request) (any, error) {
 		if err := api.ValidateQuery(request.URL.RawQuery, queryParameters[pattern]); err != nil {
 			return nil, err

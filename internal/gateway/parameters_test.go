@@ -8,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
 )
 
 func TestMalformedClassIDEndsNoClass(t *testing.T) {
@@ -25,8 +26,8 @@ func TestMalformedClassIDEndsNoClass(t *testing.T) {
 func TestTokenWithALongNameFitsAJoinRequest(t *testing.T) {
 	f := newFixture(t)
 	request := api.TokenRequest{Class: "physics", Role: auth.RoleStudent, User: "student", Name: strings.Repeat("n", 15_000)}
-	if token := requireValue(f.api.IssueToken(t.Context(), request)); len(token) > maxBodySize/2 {
-		t.Errorf("the token has %d bytes, expected at most %d", len(token), maxBodySize/2)
+	if token := requireValue(f.api.IssueToken(t.Context(), request)); len(token) > httpapi.MaxBodySize/2 {
+		t.Errorf("the token has %d bytes, expected at most %d", len(token), httpapi.MaxBodySize/2)
 	}
 }
 

@@ -9,12 +9,13 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/link"
 )
 
 // exclusionRecorder keeps the students that requests name.
 type exclusionRecorder struct {
-	Directory
+	store.Directory
 	users chan class.UserID
 }
 

@@ -68,9 +68,10 @@ func TestEveryTokenPermitsOnlyItsOperations(t *testing.T) {
 	var foreignTokens []string
 	for _, role := range []auth.Role{auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent} {
 		claims := auth.Claims{Class: "physics", Role: role, User: "u1"}
-		tokens[string(role)], tokens[string(role)+"-session"] = f.signToken("physics", role), requireValue(f.issueSessionToken(claims, 1))
-		foreignTokens = append(foreignTokens, f.signToken("algebra", role), requireValue(f.issueSessionToken(claims, 2)),
-			requireValue(f.issueToken(t.Context(), api.TokenRequest{Course: "art", Role: role, User: "u1"})).Token)
+		tokens[string(role)], tokens[string(role)+"-session"] = f.signToken("physics",
+			role), requireValue(f.Tokens.IssueSessionToken(claims, 1))
+		foreignTokens = append(foreignTokens, f.signToken("algebra", role), requireValue(f.Tokens.IssueSessionToken(claims, 2)),
+			requireValue(f.Tokens.IssueToken(t.Context(), api.TokenRequest{Course: "art", Role: role, User: "u1"})).Token)
 	}
 	join := api.Request{Token: tokens["teacher"], Fingerprint: clientFingerprint, IsTablet: true}
 	tokens["tablet-session"] = requireValue(f.api.Join(t.Context(), join)).SessionToken
@@ -105,7 +106,7 @@ func TestEveryTokenPermitsOnlyItsOperations(t *testing.T) {
 	}
 	for kind, token := range tokens {
 		canJoin := slices.Contains([]string{"teacher", "moderator", "student"}, kind)
-		if _, err := f.AuthorizeToken(t.Context(), token, ""); (err == nil) != canJoin {
+		if _, err := f.Joins.AuthorizeToken(t.Context(), token, ""); (err == nil) != canJoin {
 			t.Errorf("a join with the token %q has the error %v", kind, err)
 		}
 	}

@@ -17,17 +17,13 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/gateway/gatewaytest"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// WriteQuizzes refuses every write. test/system tests the prepared quizzes on real floor nodes.
-func (*fakeDirectory) WriteQuizzes(context.Context, link.ClassRoute, floor.QuizzesWrite) (int, error) {
-	return 0, floorclient.RefusedError{Refusal: class.RefusalStorageFull}
-}
-
 // examShard serves the files of a real shard with one class.
 type examShard struct {
-	slideShard
+	gatewaytest.SlideShard
 	lastIndex  uint64
 	lastResult floor.Result
 	sequence   uint32
@@ -38,7 +34,7 @@ func (s *examShard) SendResult(_ link.Address, result floor.Result) { s.lastResu
 func (s *examShard) applyBatch(batch *floor.Batch) {
 	s.lastIndex++
 	entry := floor.AppendConditions(floor.EncodeBody(batch), floor.Conditions{RuleVersion: floor.CurrentRules})
-	requireValue(0, s.shard.Apply(s.lastIndex, link.Address{}, entry, s))
+	requireValue(0, s.Shard.Apply(s.lastIndex, link.Address{}, entry, s))
 }
 
 // revealQuiz closes the quiz id, stamps that event, and applies ticks until the reveal.
@@ -136,10 +132,10 @@ func (s *examShard) runExam(users []string, random *rand.Rand) (totals, scores [
 		}
 	}
 	restored := floor.NewShard()
-	for _, id := range s.shard.ListParts(0) {
-		requireValue(restored.RestorePart(new(s.shard.EncodePart(id))))
+	for _, id := range s.Shard.ListParts(0) {
+		requireValue(restored.RestorePart(new(s.Shard.EncodePart(id))))
 	}
-	s.shard = restored
+	s.Shard = restored
 	return totals, scores
 }
 
@@ -148,7 +144,7 @@ func TestThirtyThousandScoresAndRanksMatchAnIndependentCalculation(t *testing.T)
 	for index := range users {
 		users[index] = fmt.Sprintf("s%05d", index)
 	}
-	shard, gatewayConfig := &examShard{slideShard: slideShard{f.directory, floor.NewShard()}}, f.config
+	shard, gatewayConfig := &examShard{SlideShard: gatewaytest.SlideShard{Directory: f.directory, Shard: floor.NewShard()}}, f.config
 	totals, scores := shard.runExam(users, rand.New(rand.NewPCG(1, 0)))
 	gatewayConfig.Directory = shard
 	g := New(gatewayConfig)

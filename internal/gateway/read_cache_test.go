@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -15,63 +14,13 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/readcache"
+	"zuhra.academy/classroom/internal/gateway/store"
 )
-
-func TestRepliesInProgressStayWithinTheCachesSize(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cache, readCount := newReadCache(100), 0
-		startReply := func(key string) (finishReply func(), err error) {
-			replyContext, finishReply := context.WithCancel(t.Context())
-			_, err = loadCached(context.WithValue(t.Context(), replyContextKey{}, replyContext), cache, key, time.Minute,
-				func(context.Context) (readResult[encodedReply], error) {
-					readCount++
-					return readResult[encodedReply]{size: 50, lifetime: time.Minute}, nil
-				})
-			return finishReply, err
-		}
-		finishFirst, _ := startReply("a")
-		for _, key := range []string{"b", "c", "a", "b", "c"} {
-			if _, err := startReply(key); errors.Is(err, errCacheFull) != (key == "c") {
-				t.Errorf("key %q has the error %v, expected a refusal only of the third key", key, err)
-			}
-		}
-		if readCount != 3 {
-			t.Errorf("%d reads, expected 3", readCount)
-		}
-		finishFirst()
-		time.Sleep(2 * time.Minute)
-		if _, err := startReply("c"); !errors.Is(err, errCacheFull) || cache.size != 100 {
-			t.Errorf("error = %v with %d bytes, expected expired replies in progress to keep their size", err, cache.size)
-		}
-	})
-}
-
-func TestOneStudentStartsFewReadsAndDelaysNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cache, readCounts := newReadCache(100), make(chan class.UserID, 200)
-		for index := range 101 {
-			user := class.UserID(fmt.Sprint("student-", index/100))
-			ctx := attachActor(t.Context(), &auth.Claims{Role: auth.RoleStudent, User: user})
-			go func() {
-				_, _ = loadCached(ctx, cache, fmt.Sprint(index), time.Minute, func(context.Context) (readResult[int], error) {
-					readCounts <- user
-					time.Sleep(time.Second)
-					return readResult[int]{}, nil
-				})
-			}()
-		}
-		time.Sleep(2 * time.Second)
-		cache.mutex.Lock()
-		defer cache.mutex.Unlock()
-		if len(readCounts) != maxStudentReadCount+1 || len(cache.readCounts) > 0 {
-			t.Errorf("%d reads have started, expected %d of one student and 1 of the other", len(readCounts), maxStudentReadCount)
-		}
-	})
-}
 
 // slowListDirectory counts the lists of ended classes, each of which takes a second.
 type slowListDirectory struct {
-	Directory
+	store.Directory
 	listCount atomic.Int32
 }
 
@@ -97,8 +46,8 @@ func TestStudentsListsOfEndedClassesCauseFewReads(t *testing.T) {
 				}
 			})
 		}
-		if requests.Wait(); counter.listCount.Load() != maxStudentReadCount+1 {
-			t.Errorf("%d lists were read, expected %d", counter.listCount.Load(), maxStudentReadCount+1)
+		if requests.Wait(); counter.listCount.Load() != readcache.MaxStudentReadCount+1 {
+			t.Errorf("%d lists were read, expected %d", counter.listCount.Load(), readcache.MaxStudentReadCount+1)
 		}
 	})
 }

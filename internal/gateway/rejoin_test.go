@@ -8,13 +8,14 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/gateway/join"
 	"zuhra.academy/classroom/internal/link"
 )
 
 // newRejoinRequest returns the request of a person whose session 7 a rollback to log epoch 20 has ended, after alter.
 func (f *fixture) newRejoinRequest(alter func(*auth.Claims, *auth.Ticket)) api.Request {
 	claims := auth.Claims{Class: "physics", Role: auth.RoleStudent, User: "u1", Name: "Zuhra", Expiry: time.Now().Add(time.Hour)}
-	running := f.classes.getSnapshot().classes["physics"]
+	running := f.Store.Classes.GetSnapshot().Classes["physics"]
 	running.LogEpoch = 20
 	ticket := auth.Ticket{
 		Identity: link.Identity{Class: running.GetRoute(), Role: link.RoleStudent, User: claims.User, Name: claims.Name, Session: 7},
@@ -49,7 +50,7 @@ func TestOnlyTheTicketOfADismissalContinuesASessionOrExcusesAnExpiry(t *testing.
 		"expired ticket":  {func(_ *auth.Claims, t *auth.Ticket) { t.Expiry = time.Now() }, false, false},
 	} {
 		session := requireValue(f.api.Join(t.Context(), f.newRejoinRequest(test.alter))).Identity.Session
-		if session <= 7 || (session <= 7+maxRejoinStep) != test.isContinued {
+		if session <= 7 || (session <= 7+join.MaxRejoinStep) != test.isContinued {
 			t.Errorf("%s: session = %d", name, session)
 		}
 		_, err := f.api.Join(t.Context(), f.newRejoinRequest(func(claims *auth.Claims, ticket *auth.Ticket) {
@@ -89,7 +90,7 @@ func TestRejoinTicketWithoutAProofContinuesNoSession(t *testing.T) {
 	ticket := requireValue(f.config.Tickets.Open(request.RejoinTicket, time.Now()))
 	ticket.Identity.Session++
 	request.RejoinTicket = requireValue(f.config.Tickets.Seal(ticket))
-	if session := requireValue(f.api.Join(t.Context(), request)).Identity.Session; session <= ticket.Identity.Session+maxRejoinStep {
+	if session := requireValue(f.api.Join(t.Context(), request)).Identity.Session; session <= ticket.Identity.Session+join.MaxRejoinStep {
 		t.Errorf("session = %d, expected a new one", session)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"zuhra.academy/classroom/internal/gateway/httpapi"
 )
 
 func TestBoardDownloadsDoNotBlockAttendance(t *testing.T) {
@@ -20,7 +22,7 @@ func TestBoardDownloadsDoNotBlockAttendance(t *testing.T) {
 		request.Header.Set("Authorization", "Bearer "+f.api.AdminToken)
 		// An error reply holds its slot too, and needs no stored board.
 		request.SetPathValue("name", "unknown")
-		if _, err := operations["GET "+path](ctx, request); errors.Is(err, errBusy) {
+		if _, err := operations["GET "+path](ctx, request); errors.Is(err, httpapi.ErrBusy) {
 			t.Errorf("GET %s: %v", path, err)
 		}
 	}

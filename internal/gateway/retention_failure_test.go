@@ -9,12 +9,13 @@ import (
 
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/link"
 )
 
 // partlyFailingDirectory has two expired classes, and cannot delete the newer.
 type partlyFailingDirectory struct {
-	Directory
+	store.Directory
 	deletedNames []string
 }
 
@@ -24,7 +25,7 @@ func (*partlyFailingDirectory) ListEndedClasses(context.Context, directory.Ended
 
 func (d *partlyFailingDirectory) DeleteClass(_ context.Context, record directory.ClassRecord) error {
 	if record.Name == "newer" {
-		return ErrRefused
+		return store.ErrRefused
 	}
 	d.deletedNames = append(d.deletedNames, record.Name)
 	return nil
@@ -37,8 +38,8 @@ func TestFailedDeletionKeepsNoOlderClass(t *testing.T) {
 	gatewayConfig.QueryNode = func(context.Context, link.NodeID, status.Query) (*status.Report, error) {
 		return &status.Report{ExpiryUnixSeconds: 1}, nil
 	}
-	err := New(gatewayConfig).deleteExpiredClasses(t.Context(), time.Now())
-	if !errors.Is(err, ErrRefused) || !slices.Equal(directory.deletedNames, []string{"older"}) {
+	err := New(gatewayConfig).Removals.DeleteExpiredClasses(t.Context(), time.Now())
+	if !errors.Is(err, store.ErrRefused) || !slices.Equal(directory.deletedNames, []string{"older"}) {
 		t.Errorf("deleted %v with error %v, expected the older class and ErrRefused", directory.deletedNames, err)
 	}
 }

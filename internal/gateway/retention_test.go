@@ -11,31 +11,35 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/gatewaytest"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
+	"zuhra.academy/classroom/internal/gateway/removal"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// expiringDirectory has one class, which ended at attendedStartUnixSeconds.
+// expiringDirectory has one class, which ended at AttendedStartUnixSeconds.
 type expiringDirectory struct {
-	Directory
+	store.Directory
 	deleters []floor.Actor
 }
 
 func (*expiringDirectory) ListEndedClasses(_ context.Context, query directory.EndedQuery) (records []directory.ClassRecord, err error) {
-	if query.ExpiryUnixSeconds == 0 || query.ExpiryUnixSeconds > attendedStartUnixSeconds {
+	if query.ExpiryUnixSeconds == 0 || query.ExpiryUnixSeconds > gatewaytest.AttendedStartUnixSeconds {
 		records = append(records, directory.ClassRecord{Name: "physics"})
 	}
 	return records, nil
 }
 
 func (d *expiringDirectory) DeleteClass(ctx context.Context, _ directory.ClassRecord) error {
-	d.deleters = append(d.deleters, GetActor(ctx))
+	d.deleters = append(d.deleters, httpapi.GetActor(ctx))
 	return nil
 }
 
 // runRetention runs one check at a gateway whose clock is ageDays after the class's end. floorAgeDays is the same for each
 // floor node, and negative for one that does not answer.
 func runRetention(t *testing.T, retentionDays, ageDays int, floorAgeDays ...int) []floor.Actor {
-	endedAt := time.Unix(attendedStartUnixSeconds, 0)
+	endedAt := time.Unix(gatewaytest.AttendedStartUnixSeconds, 0)
 	directory, gatewayConfig := &expiringDirectory{}, newFixture(t).config
 	cluster := gatewayConfig.Cluster.Clone()
 	cluster.RetentionDays = retentionDays
@@ -52,7 +56,7 @@ func runRetention(t *testing.T, retentionDays, ageDays int, floorAgeDays ...int)
 		}
 		return nil, context.DeadlineExceeded
 	}
-	if err := New(gatewayConfig).deleteExpiredClasses(t.Context(), endedAt.AddDate(0, 0, ageDays)); err != nil {
+	if err := New(gatewayConfig).Removals.DeleteExpiredClasses(t.Context(), endedAt.AddDate(0, 0, ageDays)); err != nil {
 		t.Fatal(err)
 	}
 	return directory.deleters
@@ -62,7 +66,7 @@ func TestOnlyRetentionDaysDeletesClasses(t *testing.T) {
 	for _, test := range []struct {
 		retentionDays, ageDays int
 		expected               []floor.Actor
-	}{{0, 10_000, nil}, {30, 29, nil}, {1_000_000, 29, nil}, {math.MaxInt, 29, nil}, {30, 31, []floor.Actor{retentionActor}}} {
+	}{{0, 10_000, nil}, {30, 29, nil}, {1_000_000, 29, nil}, {math.MaxInt, 29, nil}, {30, 31, []floor.Actor{removal.RetentionActor}}} {
 		if deleters := runRetention(t, test.retentionDays, test.ageDays, test.ageDays); !slices.Equal(deleters, test.expected) {
 			t.Errorf("%+v: deleted by %v", test, deleters)
 		}

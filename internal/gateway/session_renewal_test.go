@@ -58,7 +58,7 @@ func TestRenewedSessionTokenServesOnlyItsRoleAndClass(t *testing.T) {
 	if size := len(teacher.AdminToken); size > wire.MaxSessionTokenSize {
 		t.Errorf("the token has %d bytes, expected at most %d", size, wire.MaxSessionTokenSize)
 	}
-	if _, err := f.AuthorizeToken(t.Context(), teacher.AdminToken, ""); getErrorCode(err) != api.CodeForbidden {
+	if _, err := f.Joins.AuthorizeToken(t.Context(), teacher.AdminToken, ""); getErrorCode(err) != api.CodeForbidden {
 		t.Errorf("join: error = %v, expected %s", err, api.CodeForbidden)
 	}
 	for _, route := range []string{

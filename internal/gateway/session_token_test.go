@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +11,8 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
+	"zuhra.academy/classroom/internal/gateway/tokens"
 	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
@@ -24,7 +25,7 @@ func TestSessionTokenOutlastsTheLinkAndServesOnlyItsClass(t *testing.T) {
 	if _, err := f.config.Tokens.Verify(t.Context(), reply.SessionToken, time.Now().Add(auth.TicketLifetime)); err != nil {
 		t.Errorf("the session token expires before the ticket: %v", err)
 	}
-	if _, err := f.AuthorizeToken(t.Context(), reply.SessionToken, ""); getErrorCode(err) != api.CodeForbidden {
+	if _, err := f.Joins.AuthorizeToken(t.Context(), reply.SessionToken, ""); getErrorCode(err) != api.CodeForbidden {
 		t.Errorf("join with the session token: error = %v, expected %s", err, api.CodeForbidden)
 	}
 	teacher := api.Client{GatewayURL: f.api.GatewayURL, AdminToken: reply.SessionToken}
@@ -41,10 +42,10 @@ func TestSessionTokenOutlastsTheLinkAndServesOnlyItsClass(t *testing.T) {
 func TestManifestLetsStaffFinishAReplayAfterTheLinkExpires(t *testing.T) {
 	g := newGatewayWithRecording(t, erasedClass{}, directory.MilestoneSettled)
 	config := newFixture(t).config
-	g.config.Clock, g.config.Tickets = config.Clock, config.Tickets
+	*g.Tokens = *tokens.New(config.Tokens, config.Tickets, config.Clock)
 	for _, role := range []auth.Role{auth.RoleTeacher, auth.RoleModerator} {
-		ctx := context.WithValue(t.Context(), claimsKey{}, auth.Claims{Role: role, User: "staff", Class: "physics"})
-		reply := requireValue(g.getManifest(ctx, httptest.NewRequestWithContext(ctx, http.MethodGet, "/?id=1", nil)))
+		ctx := httpapi.WithClaims(t.Context(), auth.Claims{Role: role, User: "staff", Class: "physics"})
+		reply := requireValue(g.Recordings.GetManifest(ctx, httptest.NewRequestWithContext(ctx, http.MethodGet, "/?id=1", nil)))
 		var err error
 		if manifest, _ := reply.(api.Recording); manifest.SessionToken == "" {
 			err = fmt.Errorf("the manifest for role %s has no session_token", role)

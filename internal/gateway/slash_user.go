@@ -4,11 +4,13 @@ import (
 	"context"
 	"net/http"
 	"strings"
+
+	"zuhra.academy/classroom/internal/gateway/httpapi"
 )
 
 // handleSlashUser routes the user ID "/" for a pattern with {user}. http.ServeMux takes the segment %2F for a trailing slash, which
 // no wildcard matches.
-func (g *Gateway) handleSlashUser(mux *http.ServeMux, pattern string, handler apiHandler) {
+func (g *Gateway) handleSlashUser(mux *http.ServeMux, pattern string, handler httpapi.Handler) {
 	prefix, suffix, hasUser := strings.Cut(pattern, "{user}")
 	if !hasUser {
 		return

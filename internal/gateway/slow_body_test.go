@@ -13,6 +13,9 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/gateway/gatewaytest"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
+	"zuhra.academy/classroom/internal/gateway/materials"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -20,12 +23,12 @@ import (
 type delayedBody struct{ io.Reader }
 
 func (r delayedBody) Read(buffer []byte) (int, error) {
-	time.Sleep(2 * uploadTimeout)
+	time.Sleep(2 * materials.UploadTimeout)
 	return r.Reader.Read(buffer)
 }
 
 // quizDirectory accepts quizzes while the context of the call is live.
-type quizDirectory struct{ *fakeDirectory }
+type quizDirectory struct{ *gatewaytest.Directory }
 
 func (quizDirectory) ReadFile(context.Context, link.ClassRoute, floor.FileID) ([]byte, error) {
 	return nil, floorclient.ErrNoFile
@@ -37,10 +40,12 @@ func (quizDirectory) WriteQuizzes(ctx context.Context, _ link.ClassRoute, write 
 
 func TestSlowBodyDoesNotUseUpTheTimeoutForFloorControl(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, directory := startGatewayWithReport(t.Context(), floor.LifecycleReport{})
-		g.config.Directory, g.uploads = quizDirectory{directory}, newUploadLimits()
+		g := newGatewayWithDirectory(quizDirectory{&gatewaytest.Directory{Classes: map[string]api.Class{"physics": {Name: "physics",
+			ID: 1}}}})
+		go g.Store.Classes.Run(t.Context())
 		checkContext := func(ctx context.Context, _ []api.PreparedQuiz) (any, error) { return nil, ctx.Err() }
-		for name, handler := range map[string]apiHandler{"JSON": decodeBody(checkContext), "quizzes": g.changeQuizzes} {
+		for name, handler := range map[string]httpapi.Handler{"JSON": httpapi.DecodeBody(checkContext),
+			"quizzes": g.Materials.ChangeQuizzes} {
 			body, response := delayedBody{strings.NewReader(`[]`)}, httptest.NewRecorder()
 			if name == "quizzes" {
 				body.Reader = strings.NewReader(`[{"text": "A", "correct": 1}]`)

@@ -8,19 +8,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
-
-func TestRestoreLeavesFutureLessonsChangeable(t *testing.T) {
-	// A restore raises the generation of every running class.
-	record := directory.ClassRecord{Generation: 1, Schedule: directory.Schedule{StartUnixSeconds: time.Now().Add(48 * time.Hour).Unix()}}
-	changed := record.Schedule
-	changed.IsRecorded = true
-	if err := new(Gateway).checkScheduleChange(t.Context(), record, changed); err != nil {
-		t.Errorf("the change of a class without cores has error %v, expected none", err)
-	}
-}
 
 func TestAmbiguousFilterIsRefusedAndDoesNotSelectAllClasses(t *testing.T) {
 	f := newFixture(t)
@@ -38,12 +27,12 @@ func TestNoClassIsPlacedOnAShardWithoutAQuorum(t *testing.T) {
 	for availableShard := range uint8(2) {
 		f := newFixture(t)
 		g := New(f.config)
-		g.config.GetLogEpoch = func(shard uint8) (link.LogEpoch, bool) { return 0, shard == availableShard }
-		go g.classes.run(t.Context())
+		g.Store.GetConfirmedEpoch = func(shard uint8) (link.LogEpoch, bool) { return 0, shard == availableShard }
+		go g.Store.Classes.Run(t.Context())
 		for index, days := range []int{0, 0, 0, 1, 1, 1, 2, 3, 4} {
 			request := api.CreateClassRequest{Name: fmt.Sprint("class-", index), Region: []string{"north", "south"}[index%2]}
 			request.ScheduledStart = time.Now().AddDate(0, 0, days)
-			if created := requireValue(g.createClass(t.Context(), request)); created.Shard != availableShard {
+			if created := requireValue(g.Timetable.CreateClass(t.Context(), request)); created.Shard != availableShard {
 				t.Errorf("class %d has shard %d, expected %d", index, created.Shard, availableShard)
 			}
 		}

@@ -16,7 +16,8 @@ func TestIssuedTokenExpiresByTheAgreedTime(t *testing.T) {
 		f.config.Clock.SetAgreedTime(uint32(agreedTime.Unix()))
 		request := api.TokenRequest{Class: "maths", Role: auth.RoleStudent, User: "u1", LifetimeSeconds: 600}
 		var claims jwt.RegisteredClaims
-		if _, _, err := jwt.NewParser().ParseUnverified(requireValue(f.issueToken(t.Context(), request)).Token, &claims); err != nil {
+		if _, _, err := jwt.NewParser().ParseUnverified(requireValue(f.Tokens.IssueToken(t.Context(), request)).Token,
+			&claims); err != nil {
 			t.Fatal(err)
 		}
 		if lifetime := claims.ExpiresAt.Sub(agreedTime); (lifetime - 10*time.Minute).Abs() > time.Minute {

@@ -56,7 +56,7 @@ func (w unauthorizedWriter) Unwrap() http.ResponseWriter { return w.ResponseWrit
 // WriteHeader also waits for a canceled request, so that a reset HTTP/2 stream keeps its connection's slot.
 func (w unauthorizedWriter) WriteHeader(status int) {
 	if status == http.StatusUnauthorized {
-		time.Sleep(w.gateway.unauthorizedLimiter.getDelay(w.gateway.readClock(), w.remoteAddress))
+		time.Sleep(w.gateway.unauthorizedLimiter.getDelay(w.gateway.Fleet.ReadClock(), w.remoteAddress))
 	}
 	w.ResponseWriter.WriteHeader(status)
 }

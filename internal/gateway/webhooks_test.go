@@ -14,13 +14,14 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/gateway/webhook"
 	"zuhra.academy/classroom/internal/link"
 )
 
 // webhookFixture is a real directory with the events 1 and 2, its senders and their receiver.
 type webhookFixture struct {
-	Directory
+	store.Directory
 	senders []*webhook.Sender
 
 	mutex                    sync.Mutex
@@ -71,8 +72,9 @@ func startWebhookFixture(ctx context.Context, gatewayCount int, answer answerWeb
 			return &http.Response{StatusCode: status, Body: http.NoBody, Header: http.Header{"Location": {"/other"}}}, nil
 		}
 		sender := &webhook.Sender{
-			Log: &Gateway{config: Config{Directory: f, Self: &config.Node{ID: id}}}, Transport: roundTripFunc(receive),
-			Logger: slog.New(slog.DiscardHandler),
+			Log:       New(Config{Cluster: &config.Cluster{}, Directory: f, Self: &config.Node{ID: id}}).Milestones,
+			Transport: roundTripFunc(receive),
+			Logger:    slog.New(slog.DiscardHandler),
 			GetEndpoint: func() webhook.Endpoint {
 				return webhook.Endpoint{URL: "http://127.0.0.1/", Keys: [][]byte{make([]byte, 32)}}
 			},

@@ -43,10 +43,10 @@ func (p *process) serveScrapeTargets(w http.ResponseWriter, _ *http.Request) {
 
 // getCapacityMetrics returns nothing until the gateway knows the classes, so that no autoscaler acts on a plan of zero.
 func getCapacityMetrics(server *gateway.Gateway) (metrics []prometheus.Metric) {
-	if !server.IsReady() {
+	if !server.Store.IsReady() {
 		return nil
 	}
-	for _, region := range server.GetCapacity(api.DefaultPlanningHorizon).Regions {
+	for _, region := range server.Cluster.GetCapacity(api.DefaultPlanningHorizon).Regions {
 		addMetric := func(name, help string, value int) {
 			description := prometheus.NewDesc("classroom_capacity_"+name, help, []string{"region"}, nil)
 			metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), region.Region))

@@ -17,7 +17,10 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
+	"zuhra.academy/classroom/internal/gateway/join"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/gateway/webhook"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
@@ -86,13 +89,13 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		GetRevokedNodes:  p.getRevokedNodes,
 		Web:              webHandler,
 	})
-	p.listInterruptedRecordings = server.ListInterruptedRecordings
-	members.planMoves = server.PlanMoves
+	p.listInterruptedRecordings = server.Recordings.ListInterruptedRecordings
+	members.planMoves = server.Fleet.PlanMoves
 	port := p.mesh.GetPort(directoryPort)
-	server.SessionClock.Merge(sessionTime)
-	p.startSessionClockFile(ctx, server.SessionClock)
-	directory.sessionClock = server.SessionClock
-	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)
+	server.Joins.SessionClock.Merge(sessionTime)
+	p.startSessionClockFile(ctx, server.Joins.SessionClock)
+	directory.sessionClock = server.Joins.SessionClock
+	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.Fleet.GetLayout)
 	directory.client.FollowLogEpochs()
 	directory.client.SignChange = func(route link.ClassRoute, change link.CoreChange) string {
 		return fanout.Signer{Route: route, CoreKeys: p.secrets.Tickets}.SignCoreChange(change)
@@ -103,7 +106,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	}
 	var keyGeneration uint32
 	p.handleReload = func(cluster *config.Cluster, _ bool) {
-		server.SetCluster(cluster)
+		server.Fleet.SetCluster(cluster)
 		if current := p.keyGeneration.Load(); current != keyGeneration {
 			keyGeneration = current
 			endpoints.RevokeSessions()
@@ -116,7 +119,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		case recording.QueryPort:
 			return recorders.HandleReply(from.Node, message)
 		case sessionClockPort:
-			return mergeSessionClock(server.SessionClock, message)
+			return mergeSessionClock(server.Joins.SessionClock, message)
 		case presencePort:
 			return endpoints.HandleMessage(message)
 		case visitPort:
@@ -126,26 +129,27 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		if port != loadReportPort || err != nil {
 			return false
 		}
-		server.HandleLoadReports(from.Node, reports...)
+		server.Fleet.HandleLoadReports(from.Node, reports...)
 		return true
 	})
 	p.startTask(ctx, directory.run)
 	p.startTask(ctx, func(ctx context.Context) error {
-		return p.sendSessionClock(ctx, func() time.Duration { return server.SessionClock.Merge(0) })
+		return p.sendSessionClock(ctx, func() time.Duration { return server.Joins.SessionClock.Merge(0) })
 	})
 	p.startTask(ctx, func(ctx context.Context) error { return p.sendLoadSummaries(ctx, server) })
 	p.startTask(ctx, func(ctx context.Context) error {
 		server.Run(ctx)
 		return nil
 	})
-	webhooks := &webhook.Sender{Log: server, Logger: p.logger, GetEndpoint: func() webhook.Endpoint { return p.settings.Load().webhook }}
+	webhooks := &webhook.Sender{Log: server.Milestones, Logger: p.logger,
+		GetEndpoint: func() webhook.Endpoint { return p.settings.Load().webhook }}
 	p.startTask(ctx, func(ctx context.Context) error {
 		webhooks.Run(ctx)
 		return nil
 	})
 	tombstones := p.openTombstones()
 	return role{
-		isReady: server.IsReady,
+		isReady: server.Store.IsReady,
 		inspect: func(_ context.Context, query status.Query, report *status.Report) error {
 			endpoints.FillReport(report)
 			tombstones.AnswerQuery(query, report)
@@ -162,11 +166,11 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	}, p.startHTTPServer(ctx, "HTTP", p.self.GetHTTPListenAddress(), p.getHTTPSConfig(), server)
 }
 
-// directoryDriver runs the directory client on one goroutine and implements gateway.Directory on it.
+// directoryDriver runs the directory client on one goroutine and implements store.Directory on it.
 type directoryDriver struct {
 	logEpochs    logEpochTable
 	client       *reroute.Monitor
-	sessionClock *gateway.SessionClock
+	sessionClock *join.SessionClock
 	// listStore may be nil.
 	listStore *classListStore
 	// visits records the attendance of WHEP viewers.
@@ -238,7 +242,7 @@ func (d *directoryDriver) CreateClass(ctx context.Context, requested directory.C
 	if errors.Is(err, floorclient.ErrClassExists) {
 		err = nil
 	}
-	return gateway.ConvertRecord(record), err
+	return store.ConvertRecord(record), err
 }
 
 func (d *directoryDriver) PlaceClass(ctx context.Context, name string, route link.ClassRoute) (directory.ClassRecord, error) {
@@ -277,14 +281,14 @@ func (d *directoryDriver) inheritClasses(store *classListStore, stored []storedC
 
 func convertRecords(records []directory.ClassRecord) (classes []api.Class) {
 	for _, record := range records {
-		classes = append(classes, gateway.ConvertRecord(record))
+		classes = append(classes, store.ConvertRecord(record))
 	}
 	return classes
 }
 
 func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID) (found bool, err error) {
 	_, err = callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
-		d.getWriter(ctx, now).EndClassByID(now, name, id, gateway.GetActor(ctx), done)
+		d.getWriter(ctx, now).EndClassByID(now, name, id, httpapi.GetActor(ctx), done)
 	})
 	if errors.Is(err, floorclient.ErrClassNotFound) || errors.Is(err, floorclient.ErrClassName) {
 		return false, nil
@@ -299,7 +303,7 @@ func (d *directoryDriver) EndAbandonedClass(ctx context.Context, running api.Cla
 		record.Schedule.StartUnixSeconds = running.ScheduledStart.Unix()
 	}
 	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
-		d.getWriter(ctx, now).EndAbandonedClass(now, record, lifecycle, gateway.GetActor(ctx), done)
+		d.getWriter(ctx, now).EndAbandonedClass(now, record, lifecycle, httpapi.GetActor(ctx), done)
 	})
 	return err
 }
@@ -313,10 +317,10 @@ func (d *directoryDriver) CancelPendingEnds(ctx context.Context, record director
 
 func (d *directoryDriver) SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error {
 	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(struct{}, error)) {
-		d.getWriter(ctx, now).SubmitRequestAs(now, route, gateway.GetActor(ctx), request, func(err error) { done(struct{}{}, err) })
+		d.getWriter(ctx, now).SubmitRequestAs(now, route, httpapi.GetActor(ctx), request, func(err error) { done(struct{}{}, err) })
 	})
 	if errors.Is(err, floorclient.ErrRefused) {
-		return gateway.ErrRefused
+		return store.ErrRefused
 	}
 	return err
 }
@@ -370,10 +374,10 @@ func (d *directoryDriver) ListEndedClasses(ctx context.Context, query directory.
 
 func (d *directoryDriver) DeleteClass(ctx context.Context, record directory.ClassRecord) error {
 	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
-		d.getWriter(ctx, now).DeleteClass(now, record, gateway.GetActor(ctx), done)
+		d.getWriter(ctx, now).DeleteClass(now, record, httpapi.GetActor(ctx), done)
 	})
 	if errors.Is(err, floorclient.ErrRefused) {
-		return gateway.ErrRefused
+		return store.ErrRefused
 	}
 	return err
 }

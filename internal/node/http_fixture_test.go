@@ -174,8 +174,8 @@ func (f *floorFixture) startGateway(ctx context.Context) *gatewayFixture {
 		f.configureGateway(&gatewayConfig)
 	}
 	g.Gateway = gateway.New(gatewayConfig)
-	g.driver.sessionClock = g.SessionClock
-	g.driver.client = reroute.NewMonitor(floorclient.NewDirectory(f.groups, g, rand.Uint64()), g, g.GetLayout)
+	g.driver.sessionClock = g.Joins.SessionClock
+	g.driver.client = reroute.NewMonitor(floorclient.NewDirectory(f.groups, g, rand.Uint64()), g, g.Fleet.GetLayout)
 	g.driver.client.FollowLogEpochs()
 	f.gateways[g.address.Node] = g
 	go func() { _ = g.driver.run(ctx) }()

@@ -20,7 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
-	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -259,7 +259,7 @@ func TestTimeoutNeverEndsAPostponedClass(t *testing.T) {
 		if err := <-result; err == nil || mustSucceed(second.driver.ReadLifecycle(t.Context(), waiting.GetRoute())).HasEnded {
 			t.Errorf("step %d: the timeout has ended the class, with error %v", step, err)
 		}
-		postponed := gateway.ConvertRecord(mustSucceed(first.driver.LookupClass(t.Context(), name, 0)))
+		postponed := store.ConvertRecord(mustSucceed(first.driver.LookupClass(t.Context(), name, 0)))
 		if err := first.driver.EndAbandonedClass(t.Context(), postponed, lifecycle); err != nil {
 			t.Errorf("step %d: the timeout of the new schedule has error %v, expected none", step, err)
 		}

@@ -99,7 +99,7 @@ func selectReportTargets(gateways []*config.Node, relay *config.Node) (targets [
 func (p *process) sendLoadSummaries(ctx context.Context, server *gateway.Gateway) error {
 	port := p.mesh.GetPort(loadReportPort)
 	return repeatUntilDone(ctx, func() time.Duration {
-		summary := placement.AppendReports(nil, server.TakeLoadSummary()...)
+		summary := placement.AppendReports(nil, server.Fleet.TakeLoadSummary()...)
 		for _, other := range p.settings.Load().gateways {
 			if other.ID != p.self.ID && len(summary) > 0 {
 				port.Send(link.Address{Node: other.ID, Port: loadReportPort}, slices.Clone(summary))

@@ -21,7 +21,7 @@ import (
 type membershipService struct {
 	process   *process
 	registrar *enrolment.Registrar
-	// planMoves is gateway.Gateway.PlanMoves. It is set before the mesh starts.
+	// planMoves is fleet.Fleet.PlanMoves. It is set before the mesh starts.
 	planMoves func(relay link.NodeID) []link.NodeID
 
 	mutex    sync.Mutex

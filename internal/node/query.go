@@ -110,7 +110,7 @@ func (p *process) sendQueryMessage(to link.Address, message queryMessage) error 
 	return err
 }
 
-// queryNode implements gateway.QueryNode. Only the first attempt uses queryRoutes, because the other gateway may have failed.
+// queryNode implements fleet.QueryNode. Only the first attempt uses queryRoutes, because the other gateway may have failed.
 func (p *process) queryNode(ctx context.Context, node link.NodeID, query status.Query) (*status.Report, error) {
 	message, reports := queryMessage{ID: rand.Uint64(), Query: query}, make(chan *status.Report, 1)
 	p.queries.waiters.Store(message.ID, reports)

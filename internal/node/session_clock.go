@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/gateway/join"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -28,7 +28,7 @@ func (p *process) sendSessionClock(ctx context.Context, getReading func() time.D
 }
 
 // mergeSessionClock reports whether message is a reading.
-func mergeSessionClock(clock *gateway.SessionClock, message []byte) bool {
+func mergeSessionClock(clock *join.SessionClock, message []byte) bool {
 	reading, size := binary.Varint(message)
 	if size > 0 {
 		clock.Merge(time.Duration(reading))

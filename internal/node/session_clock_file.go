@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/gateway/join"
 )
 
 const (
@@ -30,7 +30,7 @@ func (s storedSessionClock) getReading(uptime time.Duration) time.Duration {
 
 // startSessionClockFile continues clock from the gateway's disk, and saves it there. That covers the sessions of all gateways that the
 // directory has missed, whatever any wall clock does.
-func (p *process) startSessionClockFile(ctx context.Context, clock *gateway.SessionClock) {
+func (p *process) startSessionClockFile(ctx context.Context, clock *join.SessionClock) {
 	file := startCoreFile[storedSessionClock](ctx, p, "session-clock")
 	for _, stored := range file.loadEntries() {
 		clock.Merge(stored.getReading(readUptime()))

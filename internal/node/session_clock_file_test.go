@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/gateway/join"
 )
 
 func TestStoredSessionClockCountsOnlyTimeThatHasPassed(t *testing.T) {
@@ -28,7 +28,7 @@ func TestStoredSessionClockCountsOnlyTimeThatHasPassed(t *testing.T) {
 
 func TestSessionClockSurvivesARebootWithoutTheDirectory(t *testing.T) {
 	stateDirectory := t.TempDir()
-	runGateway := func(clock *gateway.SessionClock) time.Duration {
+	runGateway := func(clock *join.SessionClock) time.Duration {
 		p := &process{self: &config.Node{Name: "gateway-1"}, logger: slog.New(slog.DiscardHandler), tasks: new(errgroup.Group)}
 		p.settings.Store(&settings{cluster: &config.Cluster{DataDirectory: stateDirectory}})
 		ctx, cancel := context.WithCancel(t.Context())
@@ -42,8 +42,8 @@ func TestSessionClockSurvivesARebootWithoutTheDirectory(t *testing.T) {
 		}
 		return clock.Merge(0)
 	}
-	before := runGateway(gateway.NewSessionClock(time.Now().Add(10 * time.Minute)))
-	if after := runGateway(gateway.NewSessionClock(time.Now())); after < before {
+	before := runGateway(join.NewSessionClock(time.Now().Add(10 * time.Minute)))
+	if after := runGateway(join.NewSessionClock(time.Now())); after < before {
 		t.Errorf("the session clock went back by %v", before-after)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/gateway/join"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/placement/reroute"
@@ -39,7 +40,7 @@ func (l *localDirectory) Send(to link.Address, data []byte) {
 
 func TestSessionsGrowAcrossARestartWithAnEarlierWallClock(t *testing.T) {
 	// runGateway reads the list once from a directory that is restored from stored.
-	runGateway := func(stored floor.Part, clock *gateway.SessionClock) floor.Part {
+	runGateway := func(stored floor.Part, clock *join.SessionClock) floor.Part {
 		driver := &directoryDriver{sessionClock: clock, calls: make(chan func(timeline.Instant), directoryQueueLength)}
 		directory := &localDirectory{machine: floor.NewDirectory(), lastIndex: stored.Index, driver: driver}
 		if _, err := directory.machine.RestorePart(&stored); err != nil {
@@ -59,8 +60,8 @@ func TestSessionsGrowAcrossARestartWithAnEarlierWallClock(t *testing.T) {
 		return part
 	}
 	first := gateway.New(gateway.Config{Cluster: &config.Cluster{}, Self: &config.Node{}})
-	before, after := first.SessionClock, gateway.NewSessionClock(time.Now().Add(-time.Hour))
-	sessionTime := link.GetSessionTime(first.NumberSession())
+	before, after := first.Joins.SessionClock, join.NewSessionClock(time.Now().Add(-time.Hour))
+	sessionTime := link.GetSessionTime(first.Joins.NumberSession())
 	runGateway(runGateway(floor.NewDirectory().EncodePart(0), before), after)
 	if reading := after.Merge(0); reading < sessionTime {
 		t.Fatalf("the restarted gateway's session clock is %v behind its last session", sessionTime-reading)
