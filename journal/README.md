@@ -96,6 +96,7 @@ Decisions:
 - [The play rate while a publisher's clock slews](decisions/play-rate-under-slewing.md)
 - [Handoff and playout](decisions/handoff.md). The single playout position and the skipping on stage are **superseded** by [playout.md](decisions/playout.md).
 - [Playing and publishing real media in a browser](decisions/browser-playout.md)
+- [Keeping a session alive without its audio output](decisions/audio-output-failures.md)
 
 Bugs:
 

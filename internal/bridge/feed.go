@@ -64,10 +64,9 @@ type feed struct {
 	// takes the same path, so that it follows the events before it.
 	updates chan func()
 	// These belong to that goroutine. videoDue is nil while no frame waits for layerLookahead.
-	video      videoSelector
-	videoDue   <-chan time.Time
-	videoCodec string
-	vp8        codecs.VP8Payloader
+	video    videoSelector
+	videoDue <-chan time.Time
+	vp8      codecs.VP8Payloader
 	// speakers belongs to the client's callbacks.
 	speakers speakerTable
 	// exclusionIndex is the index of the model's last event, or -1 while the model lacks the exclusions.
@@ -84,6 +83,8 @@ type feed struct {
 	slides   map[client.SlideID]feedSlide
 	screen   view.Screen
 	presence view.Presence
+	// videoCodec is the MIME type of the last keyframe.
+	videoCodec string
 }
 
 func (s *Server) newFeed(key feedKey) *feed {
@@ -321,7 +322,7 @@ func (f *feed) addViewer(ctx context.Context, v *viewer) error {
 	defer f.modelMutex.Unlock()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if err := f.checkExclusion(v); err != nil {
+	if err := cmp.Or(f.checkExclusion(v), f.checkVideoCodec(v)); err != nil {
 		return err
 	}
 	f.viewers[v] = struct{}{}
@@ -381,6 +382,9 @@ func (f *feed) subscribeEvents(v *viewer) *eventStream {
 	defer f.mutex.Unlock()
 	reader.Emit(f.screen.EncodeEvent())
 	f.presence.EmitState(reader.Emit)
+	if v.lacksCodec(f.videoCodec) {
+		reader.Emit(encodeVideoState(false))
+	}
 	v.closeEvents()
 	if v.stream != nil {
 		v.stream.abort()
@@ -438,10 +442,11 @@ func (f *feed) forwardVideo() {
 
 func (f *feed) broadcastVideo(frame *client.Frame) {
 	if frame.IsKeyframe() {
-		f.videoCodec = webrtc.MimeTypeVP8
+		codec := webrtc.MimeTypeVP8
 		if bitstream.IsH264(frame.Payload) {
-			f.videoCodec = webrtc.MimeTypeH264
+			codec = webrtc.MimeTypeH264
 		}
+		f.setVideoCodec(codec)
 	}
 	var payloader rtp.Payloader = &f.vp8
 	if f.videoCodec == webrtc.MimeTypeH264 {

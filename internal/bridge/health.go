@@ -154,6 +154,7 @@ func (s *Server) FillReport(report *status.Report) {
 			report.Encoders = append(report.Encoders, listed.publisher.describeEncoder(client.ReadClock()))
 		}
 	}
+	report.WHEPProblems = s.listCodecProblems()
 	if count := s.countViewers(); count > 0 {
 		if err := s.load.admitViewer(count); err != nil {
 			report.WHEPRefusal = err.Error()

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/pion/sdp/v3"
+	"github.com/pion/webrtc/v4"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
@@ -183,7 +184,7 @@ func (s *Server) readOffer(request *http.Request) (*offer, error) {
 		return nil, newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest,
 			"the offer has %d sections that are neither audio nor video, expected at most 1", otherCount)
 	}
-	return received, nil
+	return received, validateBundle(&description)
 }
 
 // validateSections requires at most one video section and maxAudioCount audio sections, each with a
@@ -199,14 +200,10 @@ func (o *offer) validateSections(maxAudioCount int, refusedDirection string) err
 		if _, isRefused := section.Attribute(refusedDirection); isRefused {
 			return newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest, "the offer's %s section is %s", kind, refusedDirection)
 		}
-		codecs := map[string][]string{"audio": {"OPUS"}, "video": {"VP8", "H264"}}[kind]
-		if !slices.ContainsFunc(section.Attributes, func(attribute sdp.Attribute) bool {
-			_, encoding, _ := strings.Cut(strings.ToUpper(attribute.Value), " ")
-			name, _, _ := strings.Cut(encoding, "/")
-			return attribute.Key == "rtpmap" && slices.Contains(codecs, name)
-		}) {
-			return newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest, "the offer's %s section has none of the codecs %v",
-				kind, codecs)
+		if len(listCodecs(section)) == 0 {
+			expected := map[string]string{"audio": "OPUS", "video": "VP8, or " + codecDescriptions[webrtc.MimeTypeH264]}[kind]
+			return newError(http.StatusUnprocessableEntity, api.CodeInvalidRequest,
+				"the offer's %s section has none of the codecs that a class uses, expected %s", kind, expected)
 		}
 	}
 	return nil

@@ -131,7 +131,7 @@ func Listen(config Config) (*Server, error) {
 	s := &Server{
 		config: config, load: loadMeter{coreCount: min(float64(runtime.GOMAXPROCS(0)), quota.ReadCPUCount())},
 		sessions: map[string]*session{}, byOwner: map[owner]*session{}, feeds: map[feedKey]*feed{},
-		udpMux: webrtc.NewICEUDPMux(loggers.NewLogger("udp"), wrapped),
+		udpMux: newAddressMux(loggers.NewLogger("udp"), wrapped),
 		tcpMux: ice.NewTCPMuxDefault(ice.TCPMuxParams{
 			Listener: tcpListener{netutil.LimitListener(listener, maxTCPConnectionCount)}, Logger: loggers.NewLogger("tcp"),
 			ReadBufferSize: tcpReadPacketCount, WriteBufferSize: tcpWriteBufferSize,

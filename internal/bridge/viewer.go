@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +52,8 @@ type viewer struct {
 	// audio starts with the teacher's track. video is nil if the offer has none.
 	audio []*outputTrack
 	video *outputTrack
+	// videoCodecs holds the MIME types that the offer's video section can play.
+	videoCodecs []string
 	// sessionNumber orders a student's sessions on all nodes. It is set before the session is listed.
 	sessionNumber uint64
 
@@ -105,6 +106,9 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 	}
 	v := &viewer{
 		session: opened, isStudent: received.claims.Role == auth.RoleStudent, frames: make(chan *packetizedFrame, frameQueueLength),
+	}
+	for _, section := range received.video {
+		v.videoCodecs = listCodecs(section)
 	}
 	opened.viewer = v
 	v.feed, err = s.acquireFeed(opened.ctx, feedKey{received.claims.Class, running.ID, layer})
@@ -289,11 +293,8 @@ func (t *outputTrack) Bind(track webrtc.TrackLocalContext) (first webrtc.RTPCode
 	binding := &trackBinding{writer: track.WriteStream(), ssrc: uint32(track.SSRC()), payloadTypes: map[string]uint8{}}
 	err = webrtc.ErrUnsupportedCodec
 	for _, codec := range slices.Backward(track.CodecParameters()) {
-		for _, name := range []string{webrtc.MimeTypeOpus, webrtc.MimeTypeVP8, webrtc.MimeTypeH264} {
-			if strings.EqualFold(codec.MimeType, name) &&
-				(name != webrtc.MimeTypeH264 || strings.Contains(codec.SDPFmtpLine, "packetization-mode=1")) {
-				binding.payloadTypes[name], first, err = uint8(codec.PayloadType), codec, nil
-			}
+		if name := findCodec(codec.MimeType, codec.SDPFmtpLine); name != "" {
+			binding.payloadTypes[name], first, err = uint8(codec.PayloadType), codec, nil
 		}
 	}
 	t.binding.Store(binding)

@@ -1159,6 +1159,7 @@ components:
         tombstones: {type: object, description: Only in replies between nodes}
         webhook_failure: {type: string, description: The last attempt of the webhook that a gateway is repeating}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
+        whep_problems: {type: array, items: {type: string}, description: The classes whose video some WHEP players of a gateway cannot play}
         recorder: {$ref: "#/components/schemas/Recorder"}
         encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}
         settings: {type: object, additionalProperties: {type: string}, description: "The values that the node uses of its cluster file, by name"}

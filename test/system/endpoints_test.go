@@ -123,7 +123,10 @@ func (*lossInterceptor) BindLocalStream(info *interceptor.StreamInfo, writer int
 func newStockPeer(t *testing.T) *webrtc.PeerConnection { return newPeer(t, &lossInterceptor{}) }
 
 func newPeer(t *testing.T, factories ...interceptor.Factory) *webrtc.PeerConnection {
-	var settings webrtc.SettingEngine
+	return newConfiguredPeer(t, webrtc.SettingEngine{}, factories...)
+}
+
+func newConfiguredPeer(t *testing.T, settings webrtc.SettingEngine, factories ...interceptor.Factory) *webrtc.PeerConnection {
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetIPFilter(net.IP.IsLoopback)
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})

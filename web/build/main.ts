@@ -4,7 +4,7 @@ import { createHash } from "node:crypto";
 import { cpSync, existsSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename, dirname } from "node:path";
 import { brotliCompressSync, constants, gzipSync } from "node:zlib";
-import { type BuildOptions, build, type Format, type Plugin } from "esbuild";
+import { type BuildOptions, build, type Plugin } from "esbuild";
 import { VERSION_LENGTH } from "../src/lib/cdn";
 import { en } from "../src/page/locales/en";
 import { en as replayEn } from "../src/replay/locales/en";
@@ -85,7 +85,7 @@ const decryptedStreamPlugin: Plugin = {
 async function bundle(
   entryPoints: NonNullable<BuildOptions["entryPoints"]>,
   definitions: Record<string, string> = {},
-  format: Format = "esm",
+  overrides: BuildOptions = {},
 ): Promise<void> {
   const versions = Object.fromEntries([...assets.keys()].map((name) => [name, getVersion(name)]));
   const { outputFiles } = await build({
@@ -104,11 +104,12 @@ async function bundle(
     minify: true,
     loader: { ".woff2": "dataurl" },
     charset: "utf8",
-    format,
-    // The oldest browsers that the WHEP fallback is written for.
-    target: ["chrome87", "firefox90", "safari15"],
-    write: false,
+    format: "esm",
+    // The oldest browsers that src/page/browser-check.ts admits.
+    target: ["chrome87", "firefox98", "safari15.4"],
     plugins: [decryptedStreamPlugin],
+    ...overrides,
+    write: false,
   });
   for (const file of outputFiles) assets.set(basename(file.path), Buffer.from(file.contents));
 }
@@ -129,7 +130,14 @@ await bundle([
   { in: "src/page/styles/main.css", out: "page" },
 ]);
 await bundle({ "service-worker": "src/service-worker/main.ts" });
-await bundle({ boot: "src/page/boot.ts" }, { "import.meta.url": "location.href" }, "iife");
+await bundle(
+  { boot: "src/page/browser-check.ts" },
+  {
+    "import.meta.url": "location.href",
+    OLD_BROWSER_TEXTS: JSON.stringify([en["browser.unsupported"], en["browser.tooOld"]]),
+  },
+  { format: "iife", target: "es2017" },
+);
 const html = readFileSync("src/page/index.html", "utf8").replace("<script>", () => `<script>${assets.get("boot.js")}`);
 assets.delete("boot.js");
 assets.set("index.html", Buffer.from(html));

@@ -137,6 +137,10 @@ test("the teacher's devices", { ...browserTestOptions, skip }, async (t) => {
     );
     await unplugMicrophone("NotFoundError");
     await teacher.waitUntilText('[data-key="microphone"]', /none was found/);
+    // The device returns, as after a restart of the sound server.
+    await teacher.page.evaluate(() => Object.assign(probe, { deviceError: "" }) && undefined);
+    await teacher.waitUntilText('[data-key="microphone"]', /disconnected, so Generated audio is used/);
+    await student.waitUntilHeard("teacher", 8);
     await student.close();
   });
 

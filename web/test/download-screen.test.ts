@@ -21,7 +21,7 @@ test("a downloaded screen is read while the request for the camera before it han
       }),
   };
   const [host, controller] = [
-    { position: 1, rate: 1, getLayerCount: () => 1, showPicture() {} },
+    { position: 1, rate: 1, getLayerCount: () => 1, showPicture() {}, showPlayability() {} },
     new AbortController(),
   ];
   t.after(() => controller.abort());

@@ -71,7 +71,7 @@ test("a lesson", browserTestOptions, async (t) => {
 
   await t.test("a mute discards the speech that waits for a stalled output", async () => {
     // The click is made inside the page, as soon as three syllables wait. The notice of the suspension disables the button
-    // for a moment, and the upstream, whose frames the context supplies, stops after about 3 s.
+    // for a moment. In Firefox the upstream, whose frames the context supplies, stops after about 3 s.
     await teacher.findButton("Mute {name}", student).evaluate(
       async (button: HTMLElement, durationMs) => {
         await probe.outputContext?.suspend();

@@ -32,7 +32,7 @@ Object.assign(globalThis, { VideoDecoder: FakeVideoDecoder, EncodedVideoChunk: F
 
 test("pictures keep the order of playout, also after the class clock has stepped back", () => {
   const shownCaptures: number[] = [];
-  const decoders = new VideoDecoders(({ frame }) => shownCaptures.push(frame.timestamp));
+  const decoders = new VideoDecoders(({ frame }) => shownCaptures.push(frame.timestamp), Object);
   const playFrame = (layer: number, captureUs: number) => {
     const flags = { isKeyframe: true, isDisplayed: true, isScreen: false };
     decoders.playFrame({

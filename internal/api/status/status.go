@@ -188,8 +188,10 @@ type Report struct {
 	DrainedNodes []link.NodeID `json:"drained_nodes,omitempty"`
 
 	// WHEPRefusal says why a gateway takes no more WHEP viewers.
-	WHEPRefusal string    `json:"whep_refusal,omitempty"`
-	Encoders    []Encoder `json:"encoders,omitempty"`
+	WHEPRefusal string `json:"whep_refusal,omitempty"`
+	// WHEPProblems describes the players of a gateway that cannot play their class's video.
+	WHEPProblems []string  `json:"whep_problems,omitempty"`
+	Encoders     []Encoder `json:"encoders,omitempty"`
 
 	Recorder *Recorder `json:"recorder,omitempty"`
 

@@ -182,6 +182,9 @@ func findGatewayProblems(name string, report *status.Report) (problems []string)
 	if report.WHEPRefusal != "" {
 		problems = append(problems, fmt.Sprintf("%s takes no more WHEP viewers: %s", name, report.WHEPRefusal))
 	}
+	for _, problem := range report.WHEPProblems {
+		problems = append(problems, fmt.Sprintf("%s sends no video: %s", name, problem))
+	}
 	return problems
 }
 

@@ -1,9 +1,12 @@
-/** The session's AudioContext, with the player and the recorder of worklet/main.ts. */
+/** The session's AudioContexts, with the player and the recorders of worklet/main.ts. */
 
 import { SAMPLE_RATE } from "../shared/audio";
 import { loadAssetUrl } from "./assets";
 
 const ASSUMED_OUTPUT_LATENCY_MS = 30;
+/** The time between two attempts to reopen an output device that has failed. */
+const REOPEN_INTERVAL_MS = 1000;
+const CONTEXT_OPTIONS = { sampleRate: SAMPLE_RATE, latencyHint: "interactive" } as const;
 
 /** Safari's Audio Session API. */
 const audioSession = (globalThis.navigator as { audioSession?: { type: string } } | undefined)?.audioSession;
@@ -20,24 +23,76 @@ function openChannel(node: AudioWorkletNode): MessagePort {
   return port2;
 }
 
-export class AudioGraph {
-  readonly context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
-  /** Suspending the context instead would also stop the frames that carry upstream datagrams. */
-  readonly #volume = new GainNode(this.context);
-  #recorder: AudioWorkletNode | undefined;
+/** Cuts a microphone's sound into frames, at the pace of one context. */
+class Recorder {
+  readonly node: AudioWorkletNode;
+  readonly #context: AudioContext;
   #microphone: MediaStreamAudioSourceNode | undefined;
+
+  constructor(context: AudioContext) {
+    this.#context = context;
+    this.node = new AudioWorkletNode(context, "classroom-recorder", {
+      channelCount: 1,
+      channelCountMode: "explicit",
+      outputChannelCount: [1],
+    });
+    // Its output is silent. The connection makes every browser run it.
+    this.node.connect(context.destination);
+  }
+
+  setMicrophone(track: MediaStreamTrack | undefined): void {
+    this.#microphone?.disconnect();
+    this.#microphone = track && this.#context.createMediaStreamSource(new MediaStream([track]));
+    this.#microphone?.connect(this.node);
+    this.node.port.postMessage("microphoneChanged");
+  }
+}
+
+export class AudioGraph {
+  /** Plays the class. It stops whenever the output device does, as during a phone call. */
+  readonly context = new AudioContext(CONTEXT_OPTIONS);
+  /**
+   * Paces what the session sends: the carrier's frames, and the microphone while `context` is stopped. It uses no device. In a
+   * browser without such contexts it is `context` itself (journal/decisions/audio-output-failures.md).
+   */
+  readonly upstreamContext =
+    "sinkId" in this.context
+      ? new AudioContext({ ...CONTEXT_OPTIONS, sinkId: { type: "none" } } as AudioContextOptions)
+      : this.context;
+  readonly #contexts = [...new Set([this.context, this.upstreamContext])];
+  /** Suspending `context` instead would stop the player's reports, and in some browsers the upstream. */
+  readonly #volume = new GainNode(this.context);
+  /** One for each of `#contexts`. */
+  #recorders: Recorder[] | undefined;
   #isRecording = false;
+
+  constructor() {
+    // Chromium suspends a context whose device has failed, and never resumes it. A failed attempt causes the next event.
+    this.context.addEventListener("error", () => setTimeout(() => this.#reopenOutput(), REOPEN_INTERVAL_MS));
+  }
 
   /** Starts the output. Call it from a user gesture. */
   start(): void {
     if (audioSession?.type === "auto") setAudioSessionType("playback");
-    // It rejects only if the context closes first.
-    this.context.resume().catch(() => {});
+    // It rejects only if a context closes first, or its device fails.
+    this.resume().catch(() => {});
+  }
+
+  async resume(): Promise<void> {
+    await Promise.all(this.#contexts.map((context) => context.resume()));
+  }
+
+  /** After a failed attempt, `resume` alone takes the device for open and does nothing. */
+  #reopenOutput(): void {
+    if (this.context.state !== "suspended") return;
+    this.context.suspend().catch(() => {});
+    this.start();
   }
 
   /** Adds the player, and returns the port that takes decoded frames. */
   async startPlayer(): Promise<MessagePort> {
-    await this.context.audioWorklet.addModule(await loadAssetUrl("worklet.js"));
+    const url = await loadAssetUrl("worklet.js");
+    await Promise.all(this.#contexts.map(({ audioWorklet }) => audioWorklet.addModule(url)));
     const player = new AudioWorkletNode(this.context, "classroom-player", {
       numberOfInputs: 0,
       processorOptions: { burstLength: this.context.baseLatency * SAMPLE_RATE },
@@ -47,26 +102,14 @@ export class AudioGraph {
     return openChannel(player);
   }
 
-  /** Replaces the recorder's input. If this starts the recording, it returns the port that yields the frames. */
-  setMicrophone(track: MediaStreamTrack | undefined, isRecording: boolean): MessagePort | undefined {
-    if (this.#recorder === undefined) {
-      const options = {
-        channelCount: 1,
-        channelCountMode: "explicit",
-        outputChannelCount: [1],
-      } satisfies AudioWorkletNodeOptions;
-      this.#recorder = new AudioWorkletNode(this.context, "classroom-recorder", options);
-      // Its output is silent. The connection makes every browser run it.
-      this.#recorder.connect(this.context.destination);
-    }
-    this.#microphone?.disconnect();
-    this.#microphone = track && this.context.createMediaStreamSource(new MediaStream([track]));
-    this.#microphone?.connect(this.#recorder);
-    this.#recorder.port.postMessage("microphoneChanged");
+  /** Replaces the recorders' input. If this starts the recording, it returns the ports that yield their frames, the output's first. */
+  setMicrophone(track: MediaStreamTrack | undefined, isRecording: boolean): MessagePort[] | undefined {
+    this.#recorders ??= this.#contexts.map((context) => new Recorder(context));
+    for (const recorder of this.#recorders) recorder.setMicrophone(track);
     if (isRecording === this.#isRecording) return undefined;
     this.#isRecording = isRecording;
-    if (isRecording) return openChannel(this.#recorder);
-    this.#recorder.port.postMessage(null);
+    if (isRecording) return this.#recorders.map(({ node }) => openChannel(node));
+    for (const { node } of this.#recorders) node.port.postMessage(null);
     return undefined;
   }
 
@@ -83,6 +126,6 @@ export class AudioGraph {
 
   close(): void {
     // It rejects only if the context is closed already.
-    this.context.close().catch(() => {});
+    for (const context of this.#contexts) context.close().catch(() => {});
   }
 }

@@ -232,8 +232,8 @@ export class Session {
   setMicrophone(track: MediaStreamTrack | undefined): void {
     if (this.#isClosed || !getSupport().canSpeak) return;
     this.#postCommand({ type: "setMicrophoneOn", isOn: track !== undefined });
-    const port = this.#audio.setMicrophone(track, track !== undefined || this.role === "teacher");
-    if (port !== undefined) this.#postCommand({ type: "attachRecorder", port }, [port]);
+    const ports = this.#audio.setMicrophone(track, track !== undefined || this.role === "teacher");
+    if (ports !== undefined) this.#postCommand({ type: "attachRecorders", ports }, ports);
   }
 
   /** Sets the camera, which is published while the phase is "onStage". The caller owns its track. */
@@ -269,7 +269,7 @@ export class Session {
 
   /** Restarts the audio output after an "audioState" event has reported it suspended. */
   resumeAudio(): Promise<void> {
-    return this.#audio.context.resume();
+    return this.#audio.resume();
   }
 
   /** Silences the class for this listener. The session goes on receiving it. */

@@ -35,7 +35,7 @@ class Preparation {
     this.download = new ModuleDownload(source);
     if (!("AudioDecoder" in globalThis)) prefetchAssets("opus.js");
     this.carrier = Promise.all([start.certificate, start.worker]).then(([{ certificate }, worker]) => {
-      return new Carrier(worker, certificate, this.audio.context, {
+      return new Carrier(worker, certificate, this.audio.upstreamContext, {
         handleAnswer: (connectionId) => postCommand(worker, { type: "handleAnswer", connectionId }),
         handleOpen: (connectionId) => postCommand(worker, { type: "handleOpen", connectionId }),
         handleClose: (connectionId) => postCommand(worker, { type: "handleClose", connectionId }),

@@ -2,7 +2,7 @@
 
 import { SLOT_COUNT } from "../shared/generated";
 import type { BoardChange } from "../shared/messages";
-import type { ClassEvent, EndReason } from "../shared/types";
+import type { ClassEvent, EndReason, SessionEvent } from "../shared/types";
 import { BoardTracker } from "./board-tracker";
 import { createEventChannel, readEvents } from "./event-channel";
 import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
@@ -10,7 +10,14 @@ import { checkResponse, getApiUrl, isFinalError, JOIN_TIMEOUT_MS, JoinError } fr
 import { startTimeout } from "./timeout";
 import { type SlideAnnouncement, SlideLoader } from "./watch-slides";
 
+/** A gateway sends a report for each track every second, also while the class is silent. */
+const STATS_INTERVAL_MS = 500;
+const MAX_IDLE_POLL_COUNT = 7;
+
+type VideoState = Extract<SessionEvent, { type: "videoState" }>;
+
 type GatewayEvent =
+  | VideoState
   | Exclude<ClassEvent, { type: "slide" }>
   | BoardChange
   | SlideAnnouncement
@@ -22,9 +29,18 @@ export interface WatchOptions extends Gateways {
   className?: string | undefined;
   /** The teacher's spatial layer, from 0 to 2. Without it there is no video. */
   layer: number | undefined;
-  /** Receives the stage and the whiteboard. "disconnected" or "ended" is the last event; after the first, watch again. */
+  /**
+   * Receives the stage and the whiteboard. "disconnected" or "ended" is the last event; after the first, watch again.
+   * "stalled" says that nothing arrives, as after a change of the network. Watch again, unless "connected" follows first.
+   */
   handleEvent(
-    event: ClassEvent | { type: "connected" } | { type: "disconnected" } | { type: "ended"; reason: EndReason },
+    event:
+      | ClassEvent
+      | VideoState
+      | { type: "connected" }
+      | { type: "stalled" }
+      | { type: "disconnected" }
+      | { type: "ended"; reason: EndReason },
   ): void;
 }
 
@@ -59,6 +75,25 @@ async function sendOffer(
     return sendOffer({ gatewayUrl, fallbackGatewayUrls }, path, request).catch((nextError) => {
       throw error instanceof JoinError && !(nextError instanceof JoinError) ? error : nextError;
     });
+  }
+}
+
+/** Reports each time that packets stop or resume arriving, until `connection` closes. ICE takes over 15 s to report a dead path. */
+async function monitorPackets(connection: RTCPeerConnection, handleChange: (isArriving: boolean) => void) {
+  for (let [previousSize, idleCount] = [0, 0]; ; ) {
+    await new Promise((resolve) => setTimeout(resolve, STATS_INTERVAL_MS));
+    const report = await connection.getStats().catch(() => undefined);
+    if (connection.signalingState === "closed") return;
+    let size = 0;
+    report?.forEach((stats) => {
+      if (stats.type === "candidate-pair") size += stats.bytesReceived ?? 0;
+    });
+    // The sum also falls, when the browser discards the pairs of a lost interface.
+    if (size > previousSize) {
+      if (idleCount >= MAX_IDLE_POLL_COUNT) handleChange(true);
+      idleCount = 0;
+    } else if (++idleCount === MAX_IDLE_POLL_COUNT) handleChange(false);
+    previousSize = size;
   }
 }
 
@@ -111,6 +146,7 @@ export async function watchClass({ token, className, layer, handleEvent, ...gate
     const handleMessage = (data: string) => {
       const event: GatewayEvent = JSON.parse(data);
       if (event.type === "slide" || event.type === "encryptedSlide") return slides.handleAnnouncement(event);
+      if (event.type === "videoState") return handleEvent(event);
       if (event.type !== "end") return board.handleEvent(event);
       board.flushEvents();
       if (event.reason === "disconnected") return disconnect();
@@ -122,9 +158,13 @@ export async function watchClass({ token, className, layer, handleEvent, ...gate
     events.onerror = () => {
       if (events.readyState === EventSource.CLOSED) disconnect();
     };
+    let hasConnected = false;
     connection.oniceconnectionstatechange = () => {
-      if (connection.iceConnectionState === "connected") handleEvent({ type: "connected" });
-      else if (connection.iceConnectionState === "failed") disconnect();
+      if (connection.iceConnectionState === "failed") disconnect();
+      if (connection.iceConnectionState !== "connected" || hasConnected) return;
+      hasConnected = true;
+      handleEvent({ type: "connected" });
+      void monitorPackets(connection, (isArriving) => handleEvent({ type: isArriving ? "connected" : "stalled" }));
     };
     // ICE can connect before this resolves, so the handlers are set first.
     await connection.setRemoteDescription({ type: "answer", sdp }).catch((error) => {

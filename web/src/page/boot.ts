@@ -1,4 +1,4 @@
-/** Inlined in index.html. It loads the role's script, and starts everything that a join waits for before that script arrives. */
+/** Inlined in index.html, behind browser-check.ts. It loads the role's script, and starts everything that a join waits for before that script arrives. */
 
 import { loadAssetPath, loadAssetUrl, prefetchAssets } from "../lib/assets";
 import { type BackgroundStart, beginBackgroundStart } from "../lib/background-start";

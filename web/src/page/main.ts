@@ -249,7 +249,8 @@ async function resolveLink(link: Link, hasDownload: boolean): Promise<{ info: Cl
 /** `isJoined` is set for a student who comes from the room of another lesson. */
 async function openLink(link: Link, isJoined = false): Promise<void> {
   const { canJoin, canWatch } = getSupport();
-  if (!canJoin && !(canWatch && link.role === "student")) {
+  // The staff's script also uses functions that date from Chrome 98, of which this is the newest.
+  if (link.role === "student" ? !canJoin && !canWatch : !canJoin || !("structuredClone" in globalThis)) {
     showMessage(getString("browser.unsupported"), getString("browser.unsupportedHint"));
     return;
   }

@@ -122,6 +122,10 @@ export class Player implements VideoHost {
     this.scene.showPicture(picture);
   }
 
+  showPlayability(isPlayable: boolean): void {
+    this.scene.showPlayability(isPlayable);
+  }
+
   close(): void {
     clearInterval(this.#timer);
     this.#controller.abort();

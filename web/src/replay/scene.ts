@@ -85,6 +85,12 @@ export class Scene {
     else this.teacherTile.showFrame(frame);
   }
 
+  showPlayability(isPlayable: boolean): void {
+    const hint = isPlayable ? "" : getString("video.unplayable");
+    this.teacherTile.setPerson(getString("teacher"), hint);
+    this.boardArea.screenTile.setPerson("", hint);
+  }
+
   discardPictures(): void {
     for (const tile of [this.teacherTile, this.boardArea.screenTile]) tile.showStream(undefined);
   }

@@ -23,6 +23,7 @@ export interface VideoHost {
   /** From 0, for no video, to 3. */
   getLayerCount(): number;
   showPicture(picture: Picture): void;
+  showPlayability(isPlayable: boolean): void;
 }
 
 /** The video from one seek to the next. */
@@ -40,7 +41,10 @@ export class ReplayVideo {
     this.#source = source;
     this.#host = host;
     this.#signal = signal;
-    this.#decoders = new VideoDecoders((picture) => host.showPicture(picture));
+    this.#decoders = new VideoDecoders(
+      (picture) => host.showPicture(picture),
+      (isPlayable) => host.showPlayability(isPlayable),
+    );
     signal.addEventListener("abort", () => this.#decoders.close());
   }
 

@@ -130,7 +130,7 @@ export type Command =
   | { type: "setMuted"; user: string; isMuted: boolean }
   | { type: "resumeMutes"; mutes: PendingMute[] }
   | { type: "setMicrophoneOn"; isOn: boolean }
-  | { type: "attachRecorder"; port: MessagePort }
+  | { type: "attachRecorders"; ports: MessagePort[] }
   | { type: "setCamera"; frames: ReadableStream<VideoFrame> | undefined; isScreen: boolean }
   | { type: "encodeCameraFrame"; frame: VideoFrame }
   | { type: "setOutputLatency"; latencyMs: number }

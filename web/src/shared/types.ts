@@ -252,6 +252,8 @@ export type SessionEvent =
   | ({ type: "status" } & Status)
   /** The browser has suspended or resumed the audio output. Call `resumeAudio` from a user gesture. */
   | { type: "audioState"; isRunning: boolean }
+  /** The teacher's or a speaker's video arrives and cannot be decoded, or can be again. */
+  | { type: "videoState"; isPlayable: boolean }
   /** A connection failed. The session goes on, and tries it or another node again. */
   | { type: "connectionFailure"; reason: string }
   /** The session goes on without sending from `device`. */

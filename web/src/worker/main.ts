@@ -246,8 +246,8 @@ function executeParticipantCommand(command: Command): void {
     case "setMicrophoneOn":
       isMicrophoneOn = command.isOn;
       break;
-    case "attachRecorder":
-      media.attachRecorder(command.port);
+    case "attachRecorders":
+      media.attachRecorders(command.ports);
       break;
     case "setCamera":
       void media.setCamera(command.frames, command.isScreen);

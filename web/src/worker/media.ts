@@ -6,14 +6,13 @@ import type { SessionEvent } from "../shared/types";
 import { AudioDecoders, loadDecoderFactory } from "./audio-decoder";
 import { MicrophoneEncoder } from "./audio-encoder";
 import type { AudioInput } from "./participant";
+import { RecorderSelector } from "./recorder-selector";
 import { ScreenEncoder } from "./screen-encoder";
-import { VideoDecoders } from "./video-decoder";
+import { RECLAMATION_ERROR_NAME, VideoDecoders } from "./video-decoder";
 import { CameraEncoder, type VideoUplink } from "./video-encoder";
 
 /** The time from a decoder's input to the screen. */
 const VIDEO_RENDER_DELAY_MS = 25;
-/** A browser may close a codec that has been idle for 10 s. The next frame then opens a new one. */
-const RECLAMATION_ERROR_NAME = "QuotaExceededError";
 
 /** Receives the codecs' output. Each call is a task of its own. */
 export interface MediaListener extends VideoUplink {
@@ -39,9 +38,12 @@ export class Media {
 
   constructor(isTeacher: boolean, playerPort: MessagePort, opusUrl: string, listener: MediaListener) {
     this.#listener = listener;
-    this.videoDecoders = new VideoDecoders((picture) => listener.emit({ type: "picture", ...picture }));
+    this.videoDecoders = new VideoDecoders(
+      (picture) => listener.emit({ type: "picture", ...picture }),
+      (isPlayable) => listener.emit({ type: "videoState", isPlayable }),
+    );
     this.#cameraEncoder = new CameraEncoder(isTeacher, listener, ({ name, message }) => {
-      if (name === RECLAMATION_ERROR_NAME) this.#cameraEncoder.close();
+      if (name === RECLAMATION_ERROR_NAME || this.#cameraEncoder.selectSoftware()) this.#cameraEncoder.close();
       else listener.emit({ type: "encoderFailure", device: "camera", message });
     });
     loadDecoderFactory(opusUrl).then(
@@ -78,15 +80,23 @@ export class Media {
     this.#microphoneEncoder = undefined;
   }
 
-  attachRecorder(port: MessagePort): void {
-    port.onmessage = ({ data }: MessageEvent<CapturedAudio>) => {
-      if (!this.#isOnStage) return;
-      this.#microphoneEncoder ??= new MicrophoneEncoder(this.#listener.publishAudio, ({ name, message }) => {
-        if (name === RECLAMATION_ERROR_NAME) this.#microphoneEncoder = undefined;
-        else this.#listener.emit({ type: "encoderFailure", device: "microphone", message });
-      });
-      this.#microphoneEncoder.encodeFrame(data);
-    };
+  /** `ports` are those of `AudioGraph.setMicrophone`. */
+  attachRecorders(ports: MessagePort[]): void {
+    const selector = new RecorderSelector();
+    for (const [index, port] of ports.entries()) {
+      port.onmessage = ({ data }: MessageEvent<CapturedAudio>) => {
+        const captureMs = selector.selectFrame(index > 0, data.endTimeMs, performance.now());
+        if (this.#isOnStage && captureMs !== undefined) this.#encodeMicrophoneFrame(data.samples, captureMs);
+      };
+    }
+  }
+
+  #encodeMicrophoneFrame(samples: Float32Array<ArrayBuffer>, captureMs: number): void {
+    this.#microphoneEncoder ??= new MicrophoneEncoder(this.#listener.publishAudio, ({ name, message }) => {
+      if (name === RECLAMATION_ERROR_NAME) this.#microphoneEncoder = undefined;
+      else this.#listener.emit({ type: "encoderFailure", device: "microphone", message });
+    });
+    this.#microphoneEncoder.encodeFrame(samples, captureMs);
   }
 
   /** Replaces the source of video. Without `frames`, the main thread passes each frame to `encodeCameraFrame`. */

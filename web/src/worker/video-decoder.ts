@@ -3,17 +3,30 @@
 import type { DueVideo } from "../shared/messages";
 import type { Picture } from "../shared/types";
 
-/** A cached keyframe interval of 4 s fits. A decoder with more waiting is too slow, and restarts at a keyframe. */
+/** A cached keyframe interval of 4 s fits. A decoder with more frames waiting is too slow or hangs, and restarts at a keyframe. */
 const MAX_DECODE_QUEUE_SIZE = 128;
+/** After this many failures without a picture between them, both kinds of decoder have failed twice. */
+const MAX_FAILURE_COUNT = 4;
 /** Releases the decoder of a layer or speaker that is no longer received. */
 const IDLE_TIMEOUT_MS = 10_000;
+/** A browser may close a codec that has been idle for 10 s. The next frame then opens a new one. */
+export const RECLAMATION_ERROR_NAME = "QuotaExceededError";
 
 /** `playoutIndex` orders pictures, because capture times start lower again when the class clock steps back. */
 type QueuedVideo = DueVideo & { playoutIndex: number };
 
+/**
+ * Selects the kind of the next decoder. Each failure changes to the other kind, because a phone's hardware decoder can be
+ * faulty, and it can lack a software decoder for H.264. It outlasts a VideoDecoders, of which a replay makes one for each seek.
+ */
+let prefersSoftware = false;
+
 interface Stream {
   decoder: VideoDecoder;
   codec: string;
+  isSoftware: boolean;
+  /** The number of frames that the decoder was given since its last picture. */
+  inputCount: number;
   /** The frames inside the decoder that are to be shown or are of a screen, by capture time. */
   displayed: Map<number, QueuedVideo>;
   lastFrameMs: number;
@@ -29,6 +42,10 @@ export function detectCodec(keyframe: Uint8Array): string {
   return `avc1.${Array.from(keyframe.subarray(5, 8), (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
+function isOverloaded({ decoder, inputCount }: Stream): boolean {
+  return Math.max(decoder.decodeQueueSize, inputCount) > MAX_DECODE_QUEUE_SIZE;
+}
+
 /** One decoder for each stream, because two layers of one slot interleave around a switch. */
 export class VideoDecoders {
   /** Frames are delayed before decoding, because a hardware decoder stalls if its output is held. */
@@ -38,10 +55,15 @@ export class VideoDecoders {
   /** By slot, the `playoutIndex` of the last picture shown. */
   readonly #shownIndexes = new Map<number, number>();
   readonly #handlePicture: (picture: Picture) => void;
+  readonly #handlePlayability: (isPlayable: boolean) => void;
   #frameCount = 0;
+  /** The number of decoders that have failed since the last picture. */
+  #failureCount = 0;
 
-  constructor(handlePicture: (picture: Picture) => void) {
+  /** `handlePlayability` gets false once no kind of decoder yields a picture, and true at the next picture. */
+  constructor(handlePicture: (picture: Picture) => void, handlePlayability: (isPlayable: boolean) => void) {
     this.#handlePicture = handlePicture;
+    this.#handlePlayability = handlePlayability;
   }
 
   playFrame(frame: DueVideo): void {
@@ -82,15 +104,16 @@ export class VideoDecoders {
       return;
     }
     const codec = frame.isKeyframe ? detectCodec(frame.payload) : stream?.codec;
-    if (
-      stream?.decoder.state !== "configured" ||
-      stream.codec !== codec ||
-      stream.decoder.decodeQueueSize > MAX_DECODE_QUEUE_SIZE
-    ) {
+    if (stream?.decoder.state === "configured" && isOverloaded(stream)) {
+      stream.decoder.close();
+      this.#recordFailure(stream);
+    }
+    if (stream?.decoder.state !== "configured" || stream.codec !== codec) {
       this.#closeStream(key);
       if (!frame.isKeyframe) return;
       stream = this.#openStream(key, codec as string);
     }
+    stream.inputCount++;
     stream.lastFrameMs = nowMs;
     stream.newestCaptureUs = frame.captureUs;
     stream.hidden?.close();
@@ -103,6 +126,11 @@ export class VideoDecoders {
       // The publisher marked a frame as a keyframe that is none.
       this.#closeStream(key);
     }
+  }
+
+  #recordFailure({ isSoftware }: Stream): void {
+    prefersSoftware = !isSoftware;
+    if (++this.#failureCount === MAX_FAILURE_COUNT) this.#handlePlayability(false);
   }
 
   #repeatPicture(stream: Stream, frame: QueuedVideo, nowMs: number): void {
@@ -127,17 +155,29 @@ export class VideoDecoders {
     const displayed = new Map<number, QueuedVideo>();
     const decoder = new VideoDecoder({
       output: (frame) => {
+        if (this.#failureCount >= MAX_FAILURE_COUNT) this.#handlePlayability(true);
+        this.#failureCount = stream.inputCount = 0;
         const due = displayed.get(frame.timestamp);
         for (const captureUs of displayed.keys()) if (captureUs <= frame.timestamp) displayed.delete(captureUs);
         if (due?.isDisplayed) this.#showPicture(due, frame);
         else if (due?.captureUs === stream.newestCaptureUs) stream.hidden = frame;
         else frame.close();
       },
-      // An invalid frame closes the decoder, and the next keyframe replaces it.
-      error() {},
+      // An error closes the decoder, and the next keyframe replaces it.
+      error: ({ name }) => name === RECLAMATION_ERROR_NAME || this.#recordFailure(stream),
     });
-    decoder.configure({ codec, optimizeForLatency: true });
-    const stream: Stream = { decoder, codec, displayed, lastFrameMs: 0, newestCaptureUs: 0, hidden: undefined };
+    const hardwareAcceleration = prefersSoftware ? "prefer-software" : "no-preference";
+    decoder.configure({ codec, optimizeForLatency: true, hardwareAcceleration });
+    const stream: Stream = {
+      decoder,
+      codec,
+      isSoftware: prefersSoftware,
+      inputCount: 0,
+      displayed,
+      lastFrameMs: 0,
+      newestCaptureUs: 0,
+      hidden: undefined,
+    };
     this.#streams.set(key, stream);
     return stream;
   }

@@ -51,7 +51,7 @@ class Publisher {
     context.fillStyle = "white";
     context.fillRect(0, 0, 160, 90);
     this.#media.setOnStage(true);
-    this.#media.attachRecorder(this.#recorder.port1);
+    this.#media.attachRecorders([this.#recorder.port1]);
     void this.#media.setCamera(undefined, source === "screen");
   }
 
@@ -125,7 +125,7 @@ Object.assign(globalThis, {
           const seconds = (frameIndex * frameSize + index) / SAMPLE_RATE;
           return (((140 * seconds + 2 * Math.sin(20 * seconds) + 2) % 1) - 0.5) * (0.5 + 0.3 * Math.sin(30 * seconds));
         });
-        encoder.encodeFrame({ endTimeMs: frameIndex * FRAME_DURATION_MS, samples });
+        encoder.encodeFrame(samples, frameIndex * FRAME_DURATION_MS);
       }
     });
     const layers = [

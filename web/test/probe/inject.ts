@@ -14,6 +14,8 @@ export interface ProbeOptions {
   voice?: VoiceName;
   /** A recording in base64 that the microphone repeats in place of the voice's syllables. */
   recording?: string;
+  /** Runs the generated microphone without the output device, as a real microphone runs. Only Chromium can. */
+  hasOwnClock?: boolean;
   camera?: CameraOptions;
   /** Globals to delete, as in an older browser. */
   missingApis?: string[];
@@ -77,7 +79,8 @@ async function observeNode(node: AudioNode, observations: Observation[]): Promis
 }
 
 async function createMicrophone(voice: VoiceName): Promise<MediaStream> {
-  const context = new AudioContext({ sampleRate: 48000 });
+  const sink = probeOptions.hasOwnClock ? { sinkId: { type: "none" } } : {};
+  const context = new AudioContext({ sampleRate: 48000, ...sink });
   addEventListener("click", () => context.resume(), true);
   await context.audioWorklet.addModule(TAP_URL);
   let source: AudioWorkletNode | AudioBufferSourceNode;
@@ -125,7 +128,11 @@ function recordFrames(): void {
 
 if (!probeOptions.isUnobserved) {
   AudioNode.prototype.connect = function (this: AudioNode, destination: AudioNode) {
-    if (destination instanceof AudioDestinationNode) {
+    // A context whose sink is "none" has no output.
+    if (
+      destination instanceof AudioDestinationNode &&
+      typeof (this.context as { sinkId?: unknown }).sinkId !== "object"
+    ) {
       probe.outputContext = this.context as AudioContext;
       // A page that shows a replay closes its preloaded context, which aborts the load of the tap.
       observeNode(this, probe.heard).catch(console.warn);

@@ -6,7 +6,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { delimiter, join } from "node:path";
 import { type Browser, type BrowserContext, chromium, firefox } from "playwright-core";
 import type { Scope } from "./cluster";
-import { startSoundServer } from "./sound";
+import { type SoundServer, startSoundServer } from "./sound";
 
 export const isFirefox = process.env.CLASSROOM_BROWSER === "firefox";
 const commandNames = isFirefox ? ["firefox-esr", "firefox"] : ["chromium", "chromium-browser", "google-chrome"];
@@ -26,13 +26,14 @@ export const browserTestOptions = {
 /**
  * Launches a headless browser that resolves no host name and sends no mDNS. Autoplay needs a gesture, as for users.
  * `isAudible` gives it a sound server whose loudspeaker feeds its microphone. Firefox always gets one,
- * because its AudioContext does not run without an output device.
+ * because its AudioContext does not run without an output device. `soundServer` replaces that server.
  */
 export async function launchBrowser(
   scope: Scope,
-  { isAudible = isFirefox, extraArgs = [] as string[] } = {},
+  { isAudible = isFirefox, extraArgs = [] as string[], soundServer = undefined as SoundServer | undefined } = {},
 ): Promise<Browser> {
-  const browser = await startProcess(isAudible ? await startSoundServer(scope) : undefined, extraArgs);
+  soundServer ??= isAudible ? await startSoundServer(scope) : undefined;
+  const browser = await startProcess(soundServer?.environment, extraArgs);
   scope.after(() => browser.close());
   return browser;
 }

@@ -1,14 +1,22 @@
 /** A sound server of the test's own. */
 
-import { spawn } from "node:child_process";
+import { type ChildProcess, spawn } from "node:child_process";
 import { existsSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Scope } from "./cluster";
 import { waitUntil } from "./process";
 
-/** Starts PulseAudio with one sink, whose monitor is the microphone, and returns its clients' environment. */
-export async function startSoundServer(scope: Scope): Promise<Record<string, string>> {
+export interface SoundServer {
+  /** The variables that lead a client to the server. */
+  environment: Record<string, string>;
+  sendSignal(signal: NodeJS.Signals): void;
+  /** Starts the server again, after a signal has ended it. */
+  restart(): Promise<void>;
+}
+
+/** Starts PulseAudio with one sink, whose monitor is the microphone. */
+export async function startSoundServer(scope: Scope): Promise<SoundServer> {
   const directory = mkdtempSync(join(tmpdir(), "classroom-sound-"));
   const socketPath = join(directory, "socket");
   const modules = [
@@ -19,11 +27,16 @@ export async function startSoundServer(scope: Scope): Promise<Record<string, str
   ];
   const environment = { HOME: directory, XDG_RUNTIME_DIR: directory };
   const args = ["-n", "--exit-idle-time=-1", "--use-pid-file=no", ...modules.map((module) => `--load=${module}`)];
-  const server = spawn("pulseaudio", args, { env: { PATH: process.env.PATH, ...environment }, stdio: "ignore" });
+  let server: ChildProcess;
+  const restart = async () => {
+    rmSync(socketPath, { force: true });
+    server = spawn("pulseaudio", args, { env: { PATH: process.env.PATH, ...environment }, stdio: "ignore" });
+    await waitUntil("the sound server listens", () => existsSync(socketPath));
+  };
   scope.after(() => {
     server.kill("SIGKILL");
     rmSync(directory, { recursive: true, maxRetries: 3 });
   });
-  await waitUntil("the sound server listens", () => existsSync(socketPath));
-  return { PULSE_SERVER: `unix:${socketPath}` };
+  await restart();
+  return { environment: { PULSE_SERVER: `unix:${socketPath}` }, sendSignal: (signal) => server.kill(signal), restart };
 }

@@ -75,8 +75,8 @@ export class NotesBrowser {
       const start = (entries.find(({ page }) => page === this.#position.page) ?? this.#position).number;
       const entry =
         step < 0
-          ? (entries.findLast(({ number }) => number < start) ?? entries.find(({ page }) => !this.#isLive(page)))
-          : (entries.find(({ number }) => number > start) ?? entries.at(-1));
+          ? (entries.filter(({ number }) => number < start).pop() ?? entries.find(({ page }) => !this.#isLive(page)))
+          : (entries.find(({ number }) => number > start) ?? entries[entries.length - 1]);
       if (entry === undefined) {
         this.close();
         return notices.showBriefly("notes", getString("notes.empty"));

@@ -9,7 +9,7 @@ import { DeviceCheck } from "../media/device-check";
 import { pollEncoderProblems } from "../media/encoder-problems";
 import { getScreen, reportScreen } from "../parent-channel";
 import { peekRecord, wasLastTablet } from "../room/class-storage";
-import { deferActivation, runBusy } from "../ui/activation";
+import { deferActivation, isBusy, runBusy } from "../ui/activation";
 import { confirmAction } from "../ui/dialog";
 import {
   createBrandLogo,
@@ -129,7 +129,7 @@ export class Lobby {
       link.classId !== undefined || this.info?.state === "scheduled" || this.info?.state === "waiting";
     void pollWhileShown(
       card,
-      () => isUnsettled() && this.#joinButton.ariaBusy !== "true",
+      () => isUnsettled() && !isBusy(this.#joinButton),
       () => this.#refreshInfo(),
     );
   }
@@ -141,7 +141,7 @@ export class Lobby {
 
   async #refreshInfo(): Promise<void> {
     const info = await fetchClassInfo(this.link);
-    if (!this.#card.isConnected || this.#joinButton.ariaBusy === "true" || info.state === "unknown") return;
+    if (!this.#card.isConnected || isBusy(this.#joinButton) || info.state === "unknown") return;
     this.info = info;
     if (info.state === "ended") {
       this.#closeDevices();
@@ -179,7 +179,7 @@ export class Lobby {
 
   /** Shows the downloaded `share` of the client, from 0 to 1. */
   showProgress(share: number): void {
-    this.#progress.hidden = share === 0 || share === 1 || this.#joinButton.ariaBusy !== "true";
+    this.#progress.hidden = share === 0 || share === 1 || !isBusy(this.#joinButton);
     this.#progress.value = share;
   }
 
@@ -209,8 +209,7 @@ export class Lobby {
 
   #createOtherModeButton(): HTMLElement {
     const mode = this.#wasTablet ? "normal" : "tablet";
-    const joinClass = () =>
-      this.#joinButton.ariaBusy === "true" || runBusy(this.#joinButton, () => this.#joinClass(mode));
+    const joinClass = () => isBusy(this.#joinButton) || runBusy(this.#joinButton, () => this.#joinClass(mode));
     return createButton("secondary", getString(this.#wasTablet ? "lobby.teachHere" : "lobby.tablet"), joinClass);
   }
 
@@ -269,7 +268,7 @@ export class Lobby {
 
   /** Resolves with the description of a failure, or with "". */
   async #joinForParent(): Promise<string | null> {
-    if (this.#joinButton.ariaBusy === "true") return "a join is in progress";
+    if (isBusy(this.#joinButton)) return "a join is in progress";
     await runBusy(this.#joinButton, () => this.#joinClass("normal"));
     return this.#errorText.textContent || (getScreen() === "class" ? null : "the class cannot be joined");
   }

@@ -31,6 +31,8 @@ export const en = {
   "link.missingHint": "Open the whole link that your academy sent you.",
   "browser.unsupported": "This browser cannot open the class",
   "browser.unsupportedHint": "Open the link in a current version of Chrome, Firefox or Safari, over HTTPS.",
+  "browser.tooOld":
+    "It is too old. Update it, or open the link in Chrome 87, Firefox 98, Safari 15.4 or a later version.",
 
   "error.invalid_token": "This link has expired or is not valid. Ask your academy for a new one.",
   "error.not_found": "The class is no longer running. Reload the page.",
@@ -275,6 +277,7 @@ export const en = {
   you: "You",
   "video.none": "No video",
   "video.away": "Away",
+  "video.unplayable": "This device cannot show the video. The sound and the board still work.",
   "video.saver": "Video is off to save data",
   "data.title": "Video quality and data",
   "data.standard": "Standard video",

@@ -10,6 +10,9 @@ export type DeviceKind = "microphone" | "camera";
 
 /** A replacement that ends sooner than this is not replaced again, so that a failing device causes no loop. */
 const MIN_REPLACEMENT_LIFETIME_MS = 1000;
+/** A sound server that restarts, or a headset that reconnects, is back within these attempts. A later return needs a tap. */
+const MAX_REPLACEMENT_ATTEMPT_COUNT = 10;
+const REPLACEMENT_INTERVAL_MS = 1000;
 
 export class CaptureDevice {
   readonly kind: DeviceKind;
@@ -42,7 +45,7 @@ export class CaptureDevice {
   }
 
   /** A replacement is the default device, in place of one that has been unplugged. The person's choice stays stored. */
-  async #openDevice(isReplacement: boolean): Promise<void> {
+  async #openDevice(isReplacement: boolean, attemptCount = 1): Promise<void> {
     // A phone cannot open a second camera while the first is in use.
     this.track?.stop();
     const generation = ++this.#generation;
@@ -57,8 +60,16 @@ export class CaptureDevice {
       const values = { device: getString(`device.${this.kind}`), name: track.label };
       this.#setTrack(track, isReplacement ? getString("device.replaced", values) : "");
     } catch (error) {
-      if (generation === this.#generation) this.reportFailure(error);
+      if (generation !== this.#generation) return;
+      this.reportFailure(error);
+      if (isReplacement && (error as Error).name !== "NotAllowedError") this.#repeatReplacement(attemptCount + 1);
     }
+  }
+
+  #repeatReplacement(attemptCount: number): void {
+    const generation = this.#generation;
+    const openDevice = () => generation === this.#generation && this.#openDevice(true, attemptCount);
+    if (attemptCount <= MAX_REPLACEMENT_ATTEMPT_COUNT) setTimeout(openDevice, REPLACEMENT_INTERVAL_MS);
   }
 
   close(errorText = ""): void {

@@ -72,7 +72,7 @@ export class OwnQuestions {
   async #readQuestions(): Promise<boolean> {
     const known = [...this.#questions.values()];
     const firstWaiting = known.find(isWaiting);
-    for (let after = firstWaiting ? firstWaiting.id - 1 : (known.at(-1)?.id ?? 0); ; ) {
+    for (let after = firstWaiting ? firstWaiting.id - 1 : (known[known.length - 1]?.id ?? 0); ; ) {
       const { questionList } = await this.#session.submitRequest({ kind: "listOwnQuestions", question: after });
       if (questionList === undefined) return false;
       for (const question of questionList.entries) {

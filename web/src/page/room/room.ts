@@ -125,6 +125,10 @@ export class Room {
           this.tiles[event.slot]?.showFrame(event.frame);
         else event.frame.close();
         break;
+      case "videoState":
+        if (event.isPlayable) this.notices.hide("video");
+        else this.notices.showMessage("video", getString("video.unplayable"));
+        break;
       case "levels":
         for (const [slot, tile] of this.tiles.entries()) tile.setLevel(event.levels[slot] ?? 0);
         break;

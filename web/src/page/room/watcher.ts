@@ -33,6 +33,8 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   let layerCount: number | undefined;
   /** Whether the session has delivered the shown page, which its video must not precede. */
   let hasPage = false;
+  /** Whether that session's packets have stopped. It stays until another is accepted, because its path can return. */
+  let isStalled = false;
   let isConnecting = false;
   let isStopped = false;
   let retryTimer: ReturnType<typeof setTimeout> | undefined;
@@ -159,7 +161,8 @@ export async function startWatching(lobby: Lobby): Promise<void> {
       isAccepted = true;
       watch?.close();
       watch = undefined;
-      hasPage = false;
+      hasPage = isStalled = false;
+      room.notices.hide("video");
       // A later class with the name, or a restored one, uses the same IDs for other slides.
       room.boardArea.discardSlides();
     };
@@ -174,11 +177,16 @@ export async function startWatching(lobby: Lobby): Promise<void> {
       handleEvent(event) {
         closePrevious();
         if (event.type === "connected") {
-          isConnected = true;
+          [isConnected, isStalled] = [true, false];
           room.notices.hide("failure");
           void updateTitle();
           if (heldLifecycle) handleEvent(heldLifecycle);
           heldLifecycle = undefined;
+        } else if (event.type === "stalled") {
+          [isConnected, isStalled] = [false, true];
+          heldLifecycle = { ...room.state.lifecycle, type: "lifecycle" };
+          showUnreachable();
+          scheduleRetry();
         } else if (
           event.type === "disconnected" ||
           (event.type === "ended" && event.reason === "replaced" && isConnecting)
@@ -205,7 +213,9 @@ export async function startWatching(lobby: Lobby): Promise<void> {
 
   /** A change of layer needs a new session, which interrupts the sound, so only a change between video and none causes one. */
   function needsSession(): boolean {
-    return watch === undefined || (watch.teacherStream.getVideoTracks().length === 0) !== (layerCount === 0);
+    return (
+      watch === undefined || isStalled || (watch.teacherStream.getVideoTracks().length === 0) !== (layerCount === 0)
+    );
   }
 
   /** Makes one offer at a time, because a gateway keeps the session that it answers last. */

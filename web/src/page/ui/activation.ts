@@ -69,6 +69,10 @@ export async function runBusy<Result>(button: HTMLElement, action: () => Promise
   }
 }
 
+export function isBusy(button: HTMLElement): boolean {
+  return button.getAttribute("aria-busy") === "true";
+}
+
 /** Changes the rows of a list that others change too, but never while the pointer is at work in it. */
 export class SteadyList {
   readonly #list: HTMLElement;
