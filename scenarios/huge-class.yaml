@@ -79,5 +79,6 @@ checks:
     - {target: T16}
     - {target: T18}
     - {target: T26}
+  storms: true
   min_promotions: 300
   min_demotions: 300

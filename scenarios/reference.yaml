@@ -186,3 +186,4 @@ checks:                      # example
   surges:                    # the intervals of T20. Classes that `classes` does not list are bystanders; by default it lists all
     - {name: joins, at: 1s, until: 10s, overload: false}   # true adds T21, and `until` is then when the load has fallen
     # With overload: true, served_from: TIME makes every viewer's audio count from then on, also that of those who are told to wait.
+  storms: false              # true enforces T22 until the first fault, on real processes

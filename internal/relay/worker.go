@@ -60,6 +60,7 @@ type Stats struct {
 	DrainingCount int
 	// ChangeDigest is that of the last list of core changes from a gateway.
 	ChangeDigest placement.ChangeDigest
+	Floor        floorclient.Stats
 }
 
 // Worker serves its share of a relay's children. It implements link.Machine and link.MessageHandler.
@@ -95,6 +96,7 @@ func (w *Worker) GetStats() Stats {
 	stats := Stats{
 		Stats: w.host.Stats, ViewerCount: w.viewerCount, ConnectionCount: w.server.GetSubscriberCount(), ClassCount: len(w.classes),
 		ShedLevel: w.server.GetShedLevel(), ChangeDigest: w.coreChanges.Digest, WaitingCount: w.server.GetWaitingCount(),
+		Floor: w.floor.GetStats(),
 	}
 	if w.host.State.IsDraining {
 		stats.DrainingCount = 1

@@ -64,6 +64,7 @@ type Stats struct {
 	// at maxCallCount, and ExpiredRequests abandoned because their authors stopped repeating them.
 	RateLimitedRequests, OverflowRequests, ExpiredRequests uint64
 	MalformedMessages                                      uint64
+	AnswerDelays                                           AnswerDelays
 }
 
 // Client is the connection of one relay worker or core to all shards.

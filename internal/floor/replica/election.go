@@ -227,6 +227,9 @@ func (e *election) observeRole(now timeline.Instant, state *raft.SoftState) {
 	if isLeader == e.isLeader {
 		return
 	}
+	if isLeader {
+		e.group.node.stats.WonElections++
+	}
 	e.isLeader, e.nextTick, e.followers = isLeader, now.Add(tickInterval), make(map[uint64]*followerState)
 	for _, peer := range e.group.peers {
 		// The election was a response of a majority.

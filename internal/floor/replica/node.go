@@ -53,6 +53,8 @@ type Stats struct {
 	StalledMessages uint64
 	// SlideReads counts the chunks of slides that cores have asked for.
 	SlideReads uint64
+	// WonElections counts the times that this node has become the leader of a group, by a handover too.
+	WonElections uint64
 }
 
 // Node is a floor node's logic. It implements link.Timer and link.MessageHandler, and serves all of its

@@ -37,6 +37,7 @@ type controlSample struct {
 	takenAt                   time.Time
 	byteCount, mediaByteCount float64
 	connectionCount           int
+	metrics                   map[string]float64
 }
 
 // sampleControl omits the nodes that do not answer.
@@ -51,7 +52,7 @@ func (c *ownedCluster) sampleControl(ctx context.Context) []controlSample {
 				defer cancel()
 				if metrics, err := scrape.ReadMetrics(ctx, &node); err == nil {
 					samples[node.ID-1] = controlSample{
-						pid: pid, takenAt: time.Now(), connectionCount: int(metrics["classroom_mesh_connection_count"]),
+						pid: pid, takenAt: time.Now(), metrics: metrics, connectionCount: int(metrics["classroom_mesh_connection_count"]),
 						byteCount:      metrics["classroom_mesh_sent_bytes_total"] + metrics["classroom_mesh_received_bytes_total"],
 						mediaByteCount: metrics["classroom_"+string(node.Role)+"_sent_bytes_total"],
 					}

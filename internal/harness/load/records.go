@@ -113,6 +113,9 @@ func (c *coordinator) collectOutcomes(ctx context.Context, generatorRecords []cl
 		for classIndex := range c.plan.Classes {
 			result.Summary.AddAudit(merged[classIndex])
 		}
+		if c.plan.Scenario.Checks.Storms {
+			c.processes.Storms.addStrokes(c.plan.Scenario, func(index int) []check.StrokeDelay { return merged[index].ListStrokeDelays() })
+		}
 	}
 	return result, err
 }

@@ -79,6 +79,8 @@ type ProcessReport struct {
 	Faults    []fault.Record `json:"faults"`
 	// Fleet has a result for each step of scenario.Scenario.Fleet.
 	Fleet []FleetResult `json:"fleet,omitempty"`
+	// Storms is zero unless the scenario checks them.
+	Storms StormReport `json:"storms,omitzero"`
 	// NodeFailure describes the nodes that exited without a fault, or did not shut down cleanly.
 	NodeFailure string `json:"node_failure,omitempty"`
 }
@@ -90,6 +92,9 @@ func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessRepo
 		checks = append(checks, result.Counters.CheckSlides()...)
 		checks = append(checks, getFleetChecks(plan.Scenario.Fleet, processes.Fleet)...)
 		checks = append(checks, processes.checkMissedFaults()...)
+		if plan.Scenario.Checks.Storms {
+			checks = append(checks, processes.Storms.getChecks()...)
+		}
 	}
 	r := newReport(plan.Scenario, checks, result.Counters, processes)
 	r.Series, r.LightViewers, r.result = result.Summary.GetSeries(), result.Summary.CompareLightViewers(), result

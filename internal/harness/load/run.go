@@ -326,6 +326,7 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	}
 	group.Go(func() error { return c.superviseCluster(groupContext, start) })
 	group.Go(func() error { c.processes.Steady = c.measureSteadyLoad(groupContext, start); return nil })
+	group.Go(func() error { c.measureStorms(groupContext, start, &c.processes.Storms); return nil })
 	group.Go(func() error { return c.resizeFleet(groupContext, start) })
 	for index := 0; c.MachineIndex == 0 && index < len(c.plan.Classes); index++ {
 		group.Go(func() error { return gateways.administerClass(groupContext, index, start) })

@@ -165,6 +165,7 @@ func (p *ProcessReport) add(other *ProcessReport) {
 	health.add(other.Health)
 	p.Health = health
 	p.Joins.add(other.Joins)
+	p.Storms.add(&other.Storms)
 	p.NodeFailure = strings.TrimSpace(p.NodeFailure + "\n" + other.NodeFailure)
 }
 

@@ -205,6 +205,8 @@ type Checks struct {
 	MinDemotions  int `yaml:"min_demotions"`
 	// Surges lists the intervals in which T20 is evaluated.
 	Surges []Surge `yaml:"surges"`
+	// Storms enforces T22 until the first fault, on real processes.
+	Storms bool `yaml:"storms"`
 }
 
 // getDefaultScenario returns the reference workload without classes. Parse fills in Links,

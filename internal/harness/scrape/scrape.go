@@ -31,7 +31,12 @@ func FetchDebugPage(ctx context.Context, node *config.Node, path string) ([]byte
 	return io.ReadAll(response.Body)
 }
 
-// ReadMetrics returns the node's counters and gauges by name, each summed over its labels.
+// FormatBucketName returns the key under which ReadMetrics has the number of a histogram's samples up to upperBound.
+func FormatBucketName(name string, upperBound float64) string {
+	return fmt.Sprintf("%s_bucket{le=%g}", name, upperBound)
+}
+
+// ReadMetrics returns the node's counters, gauges and histogram buckets by name, each summed over its labels.
 func ReadMetrics(ctx context.Context, node *config.Node) (map[string]float64, error) {
 	page, err := FetchDebugPage(ctx, node, "/metrics")
 	if err != nil {
@@ -43,6 +48,9 @@ func ReadMetrics(ctx context.Context, node *config.Node) (map[string]float64, er
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
 			values[name] += metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+			for _, bucket := range metric.GetHistogram().GetBucket() {
+				values[FormatBucketName(name, bucket.GetUpperBound())] += float64(bucket.GetCumulativeCount())
+			}
 		}
 	}
 	return values, err
