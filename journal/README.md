@@ -40,6 +40,7 @@ Decisions:
 - [Wake-ups, and the collapse under overload](decisions/wake-ups.md)
 - [Fixed costs](decisions/fixed-costs.md)
 - [Where the time goes in the peak evening](measurements/where-the-time-goes.md)
+- [The class of 250,000 on many machines](measurements/huge-class.md)
 - [The time of every other interface](measurements/interface-times.md)
 
 ## Overload and placement

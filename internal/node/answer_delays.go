@@ -22,5 +22,6 @@ func getAnswerDelayMetric(workers []relay.Stats) prometheus.Metric {
 		}
 	}
 	const help = "Time from a student's request until floor control answered it. The sum is not recorded."
-	return prometheus.MustNewConstHistogram(prometheus.NewDesc("classroom_relay_answer_delay_seconds", help, nil, nil), total, math.NaN(), buckets)
+	description := prometheus.NewDesc("classroom_relay_answer_delay_seconds", help, nil, nil)
+	return prometheus.MustNewConstHistogram(description, total, math.NaN(), buckets)
 }

@@ -50,3 +50,24 @@ In one of the two runs with stalls, that one election took two terms. In the oth
 **Cost.** Each node wakes ten more times a second. For up to a minute after a stall of 400 ms, a dead leader is replaced after 1.0 s instead of 0.2 s.
 
 **Not covered.** A leader whose CPU is uniformly slow, without stalls, has punctual timers and keeps its group. Flow control then holds it at its peak throughput.
+
+## A leader on a busy host
+
+In the [class of 250,000](../measurements/huge-class.md), the host took 40% of the CPU time that the leader's machine asked for, and the leader kept its group although
+three followers were on quiet machines. The requests took 280 ms at the median, where about 165 were expected. A request passes about eight wake-ups in the leader, so a mean lateness
+far below 10 ms is already harmful.
+
+Simulated with 900 workers and 40,000 hands in 3 s. The host pauses a node for slices of 8 ms on average, and for 60 to 120 ms about once a second. That gives a mean lateness of 3.6 to 4 ms.
+The cells are the hands' p99 in ms on three seeds.
+
+| Design | Nobody is slowed | The leader is slowed | Every replica is slowed |
+|---|---|---|---|
+| Handover at 10 ms | 164 | 338, 446, and 166 after a handover | 335, 430, 466 |
+| **Handover at 2 ms, with corrected samples (chosen)** | 164 | 165, 165, 165 | 335, 428, 474 |
+| Also: workers slow down only for a queue that two round trips show | 164 | 165, 165, 165 | 369, 438, 402 |
+
+The threshold was 10 ms because three other things make a timer late, so each sample now leaves them out: the timer's resolution of 1 ms, the leader's own clients in a storm,
+and all beyond 40 ms of one stall.
+
+**Wrong guess.** The workers lengthen their interval after one slow round trip, and that looked like the cause of the tail. Ignoring single round trips gained nothing, and
+the reader that is 16 times slower then delayed strokes by 2.3 s instead of 1.2 s. The first measurement of all also showed 3 s, because the test's model of the reader dropped the messages of a paused node.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -69,6 +70,8 @@ type testCluster struct {
 	logEpoch link.LogEpoch
 	// jobDuration is the least time that a node's background job takes.
 	jobDuration time.Duration
+	// pausePollInterval, if set, bounds how long after the end of a pause a job finishes.
+	pausePollInterval time.Duration
 	// machineDelays holds the time that each batch of a group's state machine takes.
 	machineDelays map[floor.Group]time.Duration
 	// getMachineTime, if set, returns the further time of the batch that a group starts.
@@ -143,7 +146,7 @@ func (c *testCluster) startNode(id link.NodeID) {
 			})
 			if isPending {
 				// The node is paused.
-				c.kernel.Schedule(c.kernel.GetTime()+tickInterval, finishJob)
+				c.kernel.Schedule(c.kernel.GetTime()+cmp.Or(c.pausePollInterval, tickInterval), finishJob)
 			}
 		}
 		c.kernel.Schedule(c.kernel.GetTime()+delay, finishJob)

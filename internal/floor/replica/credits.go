@@ -72,6 +72,14 @@ func (t *senderTable) getBusyCounts(now timeline.Instant) busyCounts {
 	return busyCounts{max(t.current.senderCount, t.previous.senderCount), max(t.current.classCount, t.previous.classCount)}
 }
 
+// countBusyClients sums the busy clients of the groups that n leads.
+func (n *Node) countBusyClients(now timeline.Instant) (count int) {
+	for _, g := range n.groups {
+		count += g.admission.senders.getBusyCounts(now).senderCount
+	}
+	return count
+}
+
 func (t *senderTable) advancePeriod(now timeline.Instant) {
 	if age := now.Sub(t.periodStart); age >= 2*busyPeriod || t.periodStart == 0 {
 		t.periodStart, t.previous, t.current = now, busyCounts{}, busyCounts{}

@@ -13,9 +13,12 @@ import (
 
 const (
 	// A node sets a timer every latenessInterval, whatever its roles, and measures how late that fires.
-	latenessInterval = 100 * time.Millisecond
+	latenessInterval = 50 * time.Millisecond
 	// latenessSampleCount of those measurements have most of the weight in their moving mean.
-	latenessSampleCount = 30
+	latenessSampleCount = 60
+	// The mean shows what the machine withholds. So each sample is lowered by timerResolution, and by busyClientLateness for each busy
+	// client, which a successor would have too. It counts up to maxLateness, so that a single stall ends no leadership.
+	timerResolution, busyClientLateness, maxLateness = time.Millisecond, 10 * time.Microsecond, 40 * time.Millisecond
 	// A delay lengthens the timeouts for between one and two delayPeriods.
 	delayPeriod = 30 * time.Second
 	// A delay below minDelay is ordinary jitter, which the timeouts cover. One above maxDelay is an outage, which should end a leadership.
@@ -23,7 +26,7 @@ const (
 	// maxAllowance keeps the replacement of a dead leader, or of one that cannot receive, within 3 s.
 	maxAllowance = 800 * time.Millisecond
 	// A leader is slow if its mean lateness exceeds slowLateness. It hands over to a follower with less than its own over slowFactor.
-	slowLateness, slowFactor = 10 * time.Millisecond, 4
+	slowLateness, slowFactor = 2 * time.Millisecond, 4
 	// A node that has handed over for that reason is not given a group back for a backoff, because following is cheaper than leading and
 	// so proves nothing. The backoff doubles from the first to the second value, and starts again once the latter has passed without one.
 	minReturnBackoff, maxReturnBackoff = time.Minute, 32 * time.Minute
@@ -57,7 +60,7 @@ type delayMeter struct {
 }
 
 // measureLateness runs at the start of each Advance, and returns the next deadline.
-func (m *delayMeter) measureLateness(now timeline.Instant) timeline.Instant {
+func (m *delayMeter) measureLateness(now timeline.Instant, countBusyClients func(timeline.Instant) int) timeline.Instant {
 	if now < m.timerAt {
 		return m.timerAt
 	}
@@ -66,7 +69,8 @@ func (m *delayMeter) measureLateness(now timeline.Instant) timeline.Instant {
 	}
 	if lateness := now.Sub(m.timerAt); m.timerAt != 0 && lateness <= maxDelay {
 		m.recordDelay(lateness)
-		m.meanLateness += (lateness - m.meanLateness) / latenessSampleCount
+		lateness -= timerResolution + time.Duration(countBusyClients(now))*busyClientLateness
+		m.meanLateness += (min(max(lateness, 0), maxLateness) - m.meanLateness) / latenessSampleCount
 	}
 	m.timerAt = now.Add(latenessInterval)
 	return m.timerAt

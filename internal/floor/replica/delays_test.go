@@ -92,3 +92,18 @@ func TestSlowLeaderHandsOverAndReturnsAfterAGrowingBackoff(t *testing.T) {
 		c.waitUntil(10*time.Second, "the return", func() bool { return c.findLeader() == slow })
 	}
 }
+
+// withholdCPU makes a busy host take about 40% of the node's time until end, in slices of about 10 ms, and of 60 to 120 ms once a second.
+func (c *testCluster) withholdCPU(id link.NodeID, end time.Duration) {
+	const meanSlice, meanRunTime, longSliceShare = 8 * time.Millisecond, 16 * time.Millisecond, 0.03
+	process := c.kernel.GetNode(id)
+	for at := c.kernel.GetTime(); at < end; at += time.Duration(c.random.ExpFloat64()*float64(meanRunTime)) + time.Microsecond {
+		slice := time.Duration(c.random.ExpFloat64()*float64(meanSlice)) + time.Microsecond
+		if c.random.Float64() < longSliceShare {
+			slice = time.Duration(60+c.random.IntN(60)) * time.Millisecond
+		}
+		c.kernel.Schedule(at, process.Pause)
+		at += slice
+		c.kernel.Schedule(at, process.Resume)
+	}
+}

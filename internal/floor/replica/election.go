@@ -54,6 +54,8 @@ type election struct {
 	heardAt   timeline.Instant
 	heardTerm uint64
 	backoff   int
+	// handoverTerm is the last term in which a leader has asked this replica to succeed it.
+	handoverTerm uint64
 	// Until eagerUntil a pre-vote is repeated quickly, because the peers may not be admitted yet.
 	eagerUntil timeline.Instant
 
@@ -212,10 +214,7 @@ func (e *election) tickRaft(now timeline.Instant) {
 // getResponseAllowance returns how much later than usual a leader may read its followers' responses. They can wait behind a message
 // of every busy client of the node, and the start of a storm gives the leader no time to measure that.
 func (e *election) getResponseAllowance(now timeline.Instant) time.Duration {
-	var readTime time.Duration
-	for _, g := range e.group.node.groups {
-		readTime += time.Duration(g.admission.senders.getBusyCounts(now).senderCount) * slowReadTime
-	}
+	readTime := time.Duration(e.group.node.countBusyClients(now)) * slowReadTime
 	return min(max(e.group.delays.allowance, readTime), maxAllowance)
 }
 
@@ -227,7 +226,9 @@ func (e *election) observeRole(now timeline.Instant, state *raft.SoftState) {
 	if isLeader == e.isLeader {
 		return
 	}
-	if isLeader {
+	if isLeader && e.group.raft.BasicStatus().GetTerm() == e.handoverTerm {
+		e.group.node.stats.ReceivedHandovers++
+	} else if isLeader {
 		e.group.node.stats.WonElections++
 	}
 	e.isLeader, e.nextTick, e.followers = isLeader, now.Add(tickInterval), make(map[uint64]*followerState)
@@ -253,6 +254,8 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 			unansweredTicks := min(max(message.GetRejectHint(), 1), maxUnansweredTicks)
 			e.restartTimeout(now.Add(-time.Duration(unansweredTicks-1) * tickInterval))
 		}
+	case raftpb.MsgTimeoutNow:
+		e.handoverTerm = message.GetTerm() + 1
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if e.isLeader && message.GetTerm() == e.group.hardState.GetTerm() {
 			follower := e.followers[message.GetFrom()]

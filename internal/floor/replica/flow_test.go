@@ -65,14 +65,33 @@ func (w *fleetWorker) submitRequest(route link.ClassRoute, user class.UserID, re
 // slowReader reads a node's messages one after the other, and takes cost for each. Those of other replicas get no priority.
 type slowReader struct {
 	*Node
-	kernel          *kernel.Kernel
-	host            *kernel.Host
-	cost, busyUntil time.Duration
+	kernel *kernel.Kernel
+	host   *kernel.Host
+	cost   time.Duration
+	unread []inboundMessage
 }
 
 func (r *slowReader) HandleMessage(_ timeline.Instant, from link.Address, data []byte) {
-	r.busyUntil = max(r.busyUntil, r.kernel.GetTime()) + r.cost
-	r.kernel.Schedule(r.busyUntil, func() { r.host.Call(func(now timeline.Instant) { r.Node.HandleMessage(now, from, data) }) })
+	r.unread = append(r.unread, inboundMessage{from: from, data: data})
+	if len(r.unread) == 1 {
+		r.kernel.Schedule(r.kernel.GetTime()+r.cost, r.readMessage)
+	}
+}
+
+// readMessage makes no progress while the node is paused.
+func (r *slowReader) readMessage() {
+	message, isRead := r.unread[0], false
+	r.host.Call(func(now timeline.Instant) {
+		r.Node.HandleMessage(now, message.from, message.data)
+		isRead = true
+	})
+	delay := time.Millisecond
+	if isRead {
+		r.unread, delay = r.unread[1:], r.cost
+	}
+	if len(r.unread) > 0 {
+		r.kernel.Schedule(r.kernel.GetTime()+delay, r.readMessage)
+	}
 }
 
 // fleet is a cluster with the workers of a large class.
@@ -88,6 +107,7 @@ type fleet struct {
 func newFleet(t *testing.T, seed uint64, readSlowdown, machineSlowdown int) *fleet {
 	t.Parallel()
 	f := &fleet{testCluster: newTestCluster(t, seed, 5, 0)}
+	f.pausePollInterval = time.Millisecond
 	f.teacher = f.addPerson(link.RoleTeacher, "teacher", f.cores[0])
 	clock := newClassClock()
 	for index := range fleetWorkerCount {
@@ -323,5 +343,20 @@ func TestLeaderGrantsCreditsFromTheFirstInstantOfItsProcess(t *testing.T) {
 	var senders senderTable
 	if credit := senders.grantCredit(1, 7, link.Address{Node: 300}, 1<<20); credit.Interval != batchInterval {
 		t.Errorf("the only sender's credit is %+v, expected the interval %v", credit, batchInterval)
+	}
+}
+
+func TestLeaderOnABusyHostHandsOverBeforeAStorm(t *testing.T) {
+	f := newFleet(t, 300, 2, 2)
+	slow := f.findLeader()
+	f.withholdCPU(slow, f.kernel.GetTime()+time.Minute)
+	f.kernel.RunFor(10 * time.Second)
+	successor := f.findLeader()
+	if stats := f.nodes[successor].GetStats(); successor == slow || stats.ReceivedHandovers == 0 {
+		t.Fatalf("node %d leads with %+v, expected a handover from node %d", successor, stats, slow)
+	}
+	termSum := f.sumTerms(1)
+	if storm := f.runStorm(20_000, 1500*time.Millisecond); storm.hands > t22Latency/2 || f.sumTerms(1) != termSum {
+		t.Errorf("the storm has %+v and %d elections", storm, f.sumTerms(1)-termSum)
 	}
 }

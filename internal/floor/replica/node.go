@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
@@ -53,8 +54,11 @@ type Stats struct {
 	StalledMessages uint64
 	// SlideReads counts the chunks of slides that cores have asked for.
 	SlideReads uint64
-	// WonElections counts the times that this node has become the leader of a group, by a handover too.
-	WonElections uint64
+	// WonElections counts the times that this node has become the leader of a group without one, and ReceivedHandovers those at the
+	// previous leader's request.
+	WonElections, ReceivedHandovers uint64
+	// MeanLateness is the mean time for which the machine delays a timer. A leader with over 2 ms hands over to a faster replica.
+	MeanLateness time.Duration
 }
 
 // Node is a floor node's logic. It implements link.Timer and link.MessageHandler, and serves all of its
@@ -192,7 +196,7 @@ func (n *Node) HandleMessage(now timeline.Instant, from link.Address, data []byt
 
 // Advance implements link.Timer. Proposals that arrived since the last call share one Raft round.
 func (n *Node) Advance(now timeline.Instant) timeline.Instant {
-	latenessDeadline := n.delays.measureLateness(now)
+	latenessDeadline := n.delays.measureLateness(now, n.countBusyClients)
 	n.storage.runCompletions(now)
 	wasStalled := n.isStalled
 	n.isStalled = n.storage.isStalled(now)
@@ -257,4 +261,8 @@ func (n *Node) GetStatus() []GroupStatus {
 }
 
 // GetStats returns the counters.
-func (n *Node) GetStats() Stats { return n.stats }
+func (n *Node) GetStats() Stats {
+	stats := n.stats
+	stats.MeanLateness = n.delays.meanLateness
+	return stats
+}

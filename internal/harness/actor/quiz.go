@@ -51,7 +51,7 @@ func (h *quizHost) performActions(now timeline.Instant) timeline.Instant {
 }
 
 func (h *quizHost) handleAnswer(answer *class.Answer) {
-	if answer.Sequence != h.sequence {
+	if answer.Sequence != h.sequence || answer.Outcome == class.OutcomePending {
 		return
 	}
 	h.sequence = 0

@@ -32,3 +32,12 @@ func TestStudentAwaitsAQuizOnlyFromItsOpeningUntilItAppears(t *testing.T) {
 		t.Error("awaitsEvent = false for a student who taps at the reveal")
 	}
 }
+
+func TestTeacherOpensAQuizOnceAlthoughItsAnswerIsFirstPending(t *testing.T) {
+	host := quizHost{sequence: 5}
+	host.handleAnswer(&class.Answer{Sequence: 5, Outcome: class.OutcomePending})
+	host.handleAnswer(&class.Answer{Sequence: 5, Outcome: class.OutcomeAccepted, Index: 9})
+	if host.readID != 9 || host.nextIndex != 1 {
+		t.Errorf("the teacher reads quiz %d and opens number %d next, expected 9 and 1", host.readID, host.nextIndex)
+	}
+}

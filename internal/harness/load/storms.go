@@ -30,6 +30,8 @@ type StormReport struct {
 	AnswerDelays       floorclient.AnswerDelays `json:"answer_delay_counts"`
 	ElectionCount      int                      `json:"elections"`
 	DisconnectionCount int                      `json:"lost_control_connections"`
+	// HandoverCount leaders gave their group to another replica, as T29 expects of one on a slow machine.
+	HandoverCount int `json:"handovers"`
 	// UnreadNodeCount nodes did not report their counters.
 	UnreadNodeCount int `json:"unread_nodes"`
 	// OwnStrokes are those of the classes with a storm, and OtherStrokes those of the rest. Only the first machine has them.
@@ -49,6 +51,7 @@ func (s *StormReport) add(other *StormReport) {
 		s.AnswerDelays[index] += count
 	}
 	s.ElectionCount += other.ElectionCount
+	s.HandoverCount += other.HandoverCount
 	s.DisconnectionCount += other.DisconnectionCount
 	s.UnreadNodeCount += other.UnreadNodeCount
 }
@@ -84,6 +87,7 @@ func (s *StormReport) addNode(first, last map[string]float64) {
 	}
 	getIncrease := func(name string) int { return int(last[name] - first[name]) }
 	s.ElectionCount += getIncrease("classroom_floor_won_elections_total")
+	s.HandoverCount += getIncrease("classroom_floor_received_handovers_total")
 	s.DisconnectionCount += getIncrease("classroom_mesh_disconnections_total")
 	previousCount := 0
 	for index := range s.AnswerDelays {
@@ -101,13 +105,19 @@ func getAnswerDelayBound(index int) float64 {
 	return floorclient.AnswerDelayBounds[index].Seconds()
 }
 
-// listStorms returns the start and the end of each storm of class.
+// listStorms returns the start and the end of each storm of class. The joins of a class with hands or answers count as one.
 func listStorms(class *scenario.Class) (storms [][2]time.Duration) {
 	for _, storm := range class.Storms {
 		storms = append(storms, [2]time.Duration{storm.At, storm.GetEnd() + stormAftermath})
 	}
 	for _, quiz := range class.Quizzes {
 		storms = append(storms, [2]time.Duration{quiz.Answers.At, quiz.Answers.At + quiz.Answers.Over + stormAftermath})
+	}
+	if len(storms) == 0 {
+		return nil
+	}
+	for _, wave := range class.Joins {
+		storms = append(storms, [2]time.Duration{wave.At, wave.At + wave.Over + stormAftermath})
 	}
 	return storms
 }
@@ -123,8 +133,9 @@ func (s *StormReport) addStrokes(plan *scenario.Scenario, getDelays func(classIn
 	for index := range plan.Classes {
 		hasStorm := len(listStorms(&plan.Classes[index])) > 0
 		for _, stroke := range getDelays(index) {
-			if at := time.Duration(stroke.Submitted); at < getStormsEnd(plan) {
-				key := group{hasStorm, slices.ContainsFunc(storms, func(storm [2]time.Duration) bool { return storm[0] <= at && at < storm[1] })}
+			if at := stroke.Submitted; at < getStormsEnd(plan) {
+				containsStroke := func(storm [2]time.Duration) bool { return storm[0] <= at && at < storm[1] }
+				key := group{hasStorm, slices.ContainsFunc(storms, containsStroke)}
 				delays[key] = append(delays[key], stroke.Delay)
 			}
 		}
@@ -162,14 +173,20 @@ func (s *StormReport) getChecks() []check.Check {
 	median, _ := s.getAnswerQuantile(0.5)
 	answers := newUpperBoundCheck(stormTarget, "relay_answer_p99", "ms", p99, 500)
 	answers.SampleCount, answers.Note = requestCount, fmt.Sprintf("a bucket's upper bound; the median's is %g ms", median)
+	handovers := newUpperBoundCheck(stormTarget, "handovers", "", float64(s.HandoverCount), 0)
+	handovers.Enforced = false
 	checks := []check.Check{
-		answers,
+		answers, handovers,
 		newUpperBoundCheck(stormTarget, "elections", "", float64(s.ElectionCount), 0),
 		newUpperBoundCheck(stormTarget, "lost_control_connections", "", float64(s.DisconnectionCount), 0),
 		newUpperBoundCheck(stormTarget, "unread_nodes", "", float64(s.UnreadNodeCount), 0),
 	}
+	// A group of classes that draws at other times, but has no acknowledged stroke in any storm, fails.
 	addGrowth := func(metric string, delays StrokeDelays, limit float64) {
-		if delays.SampleCount > 0 {
+		if delays.Otherwise > 0 {
+			if delays.SampleCount == 0 {
+				delays.InStorms = (check.MaxMilliseconds + 1) * time.Millisecond
+			}
 			growth := newUpperBoundCheck(stormTarget, metric, "ms", float64((delays.InStorms - delays.Otherwise).Milliseconds()), limit)
 			growth.SampleCount, growth.Note = uint64(delays.SampleCount), fmt.Sprintf("from %d ms", delays.Otherwise.Milliseconds())
 			checks = append(checks, growth)

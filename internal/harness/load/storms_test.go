@@ -2,13 +2,13 @@ package load
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/scrape"
-	"zuhra.academy/classroom/internal/timeline"
 )
 
 // makeRelayMetrics returns the metrics of a relay that answered fastCount requests within 200 ms, and slowCount within 750 ms.
@@ -40,7 +40,7 @@ func TestEachViolationOfT22FailsItsOwnRow(t *testing.T) {
 					if classIndex == slowClassIndex && at >= slowAt && at < slowAt+time.Second {
 						delay += growth
 					}
-					delays = append(delays, check.StrokeDelay{Submitted: timeline.Instant(at), Delay: delay})
+					delays = append(delays, check.StrokeDelay{Submitted: at, Delay: delay})
 				}
 				return delays
 			})
@@ -56,6 +56,7 @@ func TestEachViolationOfT22FailsItsOwnRow(t *testing.T) {
 		{"1% of slow answers", "", func(r *StormReport) { r.addNode(makeRelayMetrics(0, 500), makeRelayMetrics(0, 510)) }},
 		{"more", "relay_answer_p99", func(r *StormReport) { r.addNode(makeRelayMetrics(0, 0), makeRelayMetrics(0, 11)) }},
 		{"an election", "elections", addCounter("classroom_floor_won_elections_total")},
+		{"a handover", "", addCounter("classroom_floor_received_handovers_total")},
 		{"a disconnection", "lost_control_connections", addCounter("classroom_mesh_disconnections_total")},
 		{"a silent node", "unread_nodes", func(r *StormReport) { r.addNode(makeRelayMetrics(0, 0), nil) }},
 		{"own strokes within the limit", "", delayStrokes(0, 11*time.Second, 90*time.Millisecond)},
@@ -69,11 +70,11 @@ func TestEachViolationOfT22FailsItsOwnRow(t *testing.T) {
 		test.change(&report)
 		var failed []string
 		for _, row := range report.getChecks() {
-			if row.HasFailed() {
+			if row.HasFailed() && row.Enforced {
 				failed = append(failed, row.Metric)
 			}
 		}
-		if expected := slices.DeleteFunc([]string{test.failedMetric}, func(name string) bool { return name == "" }); !slices.Equal(failed, expected) {
+		if expected := strings.Fields(test.failedMetric); !slices.Equal(failed, expected) {
 			t.Errorf("%s: the failed rows are %v, expected %v", test.name, failed, expected)
 		}
 	}
