@@ -97,4 +97,7 @@ against 0.006 to 0.03 on bad ones. **That can hide a Goal, and can fail a Must o
 the students' video frozen against 0.9% (seed 65201), and missed 0.27% of narrow speakers' audio against 0.11% (seed 65202, which failed such rows). Confirm those with `--full-clients`. When servers collapsed, the groups
 agreed: 10.4% of the audio in both, and 24.2 against 23.5% frozen (one run).
 
-The comparison has not run with more than 8,800 viewers. At 400,000 its margins are a fifth to a seventh as wide, and it may find another bias.
+The [run with 400,000 viewers](../measurements/huge-class.md) found two small biases, which are not traced.
+
+One run of `hand-raise-storm.yaml` (seed 62257) failed the comparisons of video. Only 300 of its 12,300 viewers get video, so a lossy link class had about two of those in its sample,
+and one viewer has no variance (inferred from the counts). Viewers with and without video now have a sample each.

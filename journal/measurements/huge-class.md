@@ -48,7 +48,7 @@ Relays took 706 µs for each viewer-second, and 620 on the 61 machines whose hos
 | Lost control connections | 1,127 | Nearly all that were logged led to machine 0, between 18 and 32 s |
 
 **Machine 0** lost 3 to 5 CPUs to its host from second 16 on, while its gateway used the rest for the joins' TLS. Its three nodes lost equally many connections, so the machine's network, which
-runs in a process, probably stalled (inferred). It held the first core of the two largest classes. Their teachers failed over, which failed the safety row `needless_epoch_changes` 16 times,
+runs in a process, probably stalled (inferred). It also held the teachers and the first core of the two largest classes, which explains their frozen video: stalls of a core alone freeze nothing (simulated). Their teachers failed over, which failed the safety row `needless_epoch_changes` 16 times,
 and the strokes' 99% belongs to that period. A deployment should not put a gateway beside a core, and the next run does not.
 
 **The teacher opened the quiz three times,** which was a fault of the generator: it took a pending answer for the final one. `35f0f1e9`'s generator has the same fault. Each further quiz brought 225,000 answers at the instant

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// The sample of full viewers has sampledShare of each link class, and at least minSampledCount.
+	// The sample of full viewers has sampledShare of each link class, and at least minSampledCount. Viewers without video are drawn
+	// separately, so that the rows of video have such a sample too.
 	sampledShare, minSampledCount = 0.05, 100
 	// sampleStream separates the draw of the sample from those of the plan.
 	sampleStream = 1 << 40
@@ -50,9 +51,13 @@ func drawViewerKinds(plan *scenario.Plan) []check.ViewerKind {
 	candidates, studentCounts := map[string][]int{}, map[string]int{}
 	for index := range plan.Clients {
 		if client := &plan.Clients[index]; client.Role == link.RoleStudent {
-			studentCounts[client.LinkName]++
+			stratum := client.LinkName
+			if client.LayerCount == 0 {
+				stratum += " without video"
+			}
+			studentCounts[stratum]++
 			if !needsFullClient[client.Person] {
-				candidates[client.LinkName] = append(candidates[client.LinkName], index)
+				candidates[stratum] = append(candidates[stratum], index)
 			}
 		}
 	}

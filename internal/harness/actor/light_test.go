@@ -42,3 +42,20 @@ func TestModeratorInvitesNoLightViewer(t *testing.T) {
 	f.answerListing("abc", 3)
 	f.expectRequests(time.Second, "invite b", "invite w")
 }
+
+func TestFewViewersWithVideoHaveASampleOfTheirOwn(t *testing.T) {
+	s, err := scenario.Parse([]byte("duration: 30s\nlinks: {clean: 1}\n" +
+		"classes: [{name: physics, viewers: 4000, data_saver_share: 1}, {name: algebra, viewers: 300}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, sampledCounts := scenario.Expand(s), [2]int{}
+	for index, kind := range drawViewerKinds(plan) {
+		if kind == check.ViewerSampled {
+			sampledCounts[plan.Clients[index].ClassIndex]++
+		}
+	}
+	if sampledCounts != [2]int{200, 100} {
+		t.Errorf("the classes have %v sampled viewers, expected 200 without video and 100 with it", sampledCounts)
+	}
+}
