@@ -10,13 +10,14 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// sourceSampleInterval is shorter than the least time between two failovers.
-const sourceSampleInterval = 50 * time.Millisecond
+// graySampleInterval is shorter than the least time between two failovers. sourceSampleInterval applies outside gray failures.
+const graySampleInterval, sourceSampleInterval = 50 * time.Millisecond, 500 * time.Millisecond
 
-// sourceSampler tells the checker which node serves an actor, during the gray failures that concern it.
+// sourceSampler records which node serves an actor, and tells the checker during the gray failures that concern the actor.
 type sourceSampler struct {
-	// sampleAt is the time of the next sample, or 0 if none is due. The last sample is the first from until on.
+	// sampleAt is the time of the next sample. The checker's last one is the first from until on, which is 0 without a gray failure.
 	sampleAt, until timeline.Instant
+	changes         []SourceChange
 }
 
 // addGrayFailure starts the evaluation of T29, if fault is a gray failure that concerns an actor with status.
@@ -30,17 +31,26 @@ func (a *Actor) addGrayFailure(now timeline.Instant, fault *Fault, status *parti
 	}
 	end := toTrueTime(min(fault.Outage.End, a.group.population.plan.Scenario.Duration))
 	if until := a.recorder.AddGrayFailure(fault.GrayFailure, fault.Name, toTrueTime(fault.At), end, status.Node); until != 0 {
-		a.sources = sourceSampler{sampleAt: a.group.toTrue(now), until: max(until, a.sources.until)}
+		a.sources.sampleAt, a.sources.until = a.group.toTrue(now), max(until, a.sources.until)
 	}
 }
 
 // sampleSource needs no deadline of its own, because a participant advances at least every 100 ms.
 func (a *Actor) sampleSource(now timeline.Instant) {
-	if s := &a.sources; s.sampleAt != 0 && now >= s.sampleAt {
-		a.recorder.RecordSource(now, a.participant.GetStatus(a.clock.toLocal(now)).Node)
-		s.sampleAt = now.Add(sourceSampleInterval)
-		if now >= s.until {
-			s.sampleAt = 0
-		}
+	s := &a.sources
+	if now < s.sampleAt {
+		return
+	}
+	node := a.participant.GetStatus(a.clock.toLocal(now)).Node
+	if count := len(s.changes); count == 0 && node != 0 || count > 0 && node != s.changes[count-1].Node {
+		s.changes = append(s.changes, SourceChange{now.Sub(trueOrigin), node})
+	}
+	s.sampleAt = now.Add(sourceSampleInterval)
+	if s.until != 0 {
+		a.recorder.RecordSource(now, node)
+		s.sampleAt = now.Add(graySampleInterval)
+	}
+	if now >= s.until {
+		s.until = 0
 	}
 }

@@ -86,11 +86,13 @@ type Result struct {
 	// Records holds the classes whose audit Summary still lacks. It is not encoded.
 	Records  []*check.ClassRecord `json:"-"`
 	Counters Counters             `json:"counters"`
+	Traces   Traces               `json:"traces"`
 }
 
 // Merge adds the result of another population of the same plan.
 func (r *Result) Merge(other *Result) {
 	r.Summary.Merge(other.Summary)
+	r.Traces.Add(&other.Traces)
 	r.Counters.Add(&other.Counters)
 }
 

@@ -77,6 +77,9 @@ func (e *frameEvaluator) evaluateAudioFrame(f *expectedFrame) {
 // evaluateTeacherFrame evaluates T1 and T4.
 func (e *frameEvaluator) evaluateTeacherFrame(f *expectedFrame, isOnStage, isInHandoff bool) {
 	v := e.evaluateDeadline(f, liveDeadline)
+	if v == verdictFailed {
+		e.addInterruption(false, f.Capture, wire.AudioFrameDuration)
+	}
 	e.evaluatePathFrame(f.publication, f.Capture, v)
 	e.addFrameVerdict(tallyKey{id: metricTeacherAudio}, f.Capture, v)
 	for index := range e.windows {

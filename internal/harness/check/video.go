@@ -142,6 +142,9 @@ func (r *Recorder) endFreeze(t *track, duration time.Duration) {
 		if failed <= maxFreeze {
 			failed, excused = 0, duration
 		}
+		if failed > 0 && s.speakerLink == "" {
+			r.addInterruption(true, s.shownCapture, failed)
+		}
 		key, _ := s.getKeys()
 		// The whole duration decides whether it is a freeze. Each window counts the part that lies in it, as its total does.
 		end := max(s.lastCapture, s.shownCapture+1)

@@ -14,6 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/fault"
 	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // Report is the result of one run, on real processes or in the simulator.
@@ -41,6 +42,8 @@ type Report struct {
 	OnTime *Report `json:"on_time_machines,omitempty"`
 	// LightViewers compares the light viewers, if there are any, with the sample of full ones.
 	LightViewers []check.LightComparison `json:"light_viewers,omitempty"`
+	// Traces is empty for a simulated run and for a suite.
+	Traces actor.Traces `json:"traces,omitzero"`
 	// Unchecked describes the parts of the enforced targets that a pass does not show.
 	Unchecked []string `json:"unchecked"`
 	// Processes is nil for a simulated run.
@@ -53,9 +56,10 @@ type Report struct {
 // ProcessReport describes the processes of a real run.
 type ProcessReport struct {
 	// Start is the scenario's time 0 on the first machine's clock. ClockError is added to every delay.
-	Start      time.Time       `json:"start"`
-	ClockError time.Duration   `json:"clock_error_nanoseconds"`
-	Machines   []MachineReport `json:"machines"`
+	Start      time.Time                  `json:"start"`
+	ClockError time.Duration              `json:"clock_error_nanoseconds"`
+	Machines   []MachineReport            `json:"machines"`
+	Nodes      map[link.NodeID]TracedNode `json:"nodes"`
 	// LostMachines lists the indexes of the machines without a summary.
 	LostMachines   []int  `json:"lost_machines,omitempty"`
 	LocalRelays    bool   `json:"local_relays,omitempty"`
@@ -98,6 +102,9 @@ func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessRepo
 	}
 	r := newReport(plan.Scenario, checks, result.Counters, processes)
 	r.Series, r.LightViewers, r.result = result.Summary.GetSeries(), result.Summary.CompareLightViewers(), result
+	if processes != nil {
+		r.Traces = result.Traces
+	}
 	r.RoundTrips = computeRoundTrips(plan)
 	policy := check.Policy{LinkBases: plan.Scenario.GetLinkBases()}
 	r.Phases = result.Summary.GetPhaseTimes(policy, r.RoundTrips.CleanAccess, r.RoundTrips.BetweenRegions)

@@ -165,6 +165,8 @@ func (c *coordinator) runShare(ctx context.Context) (*Summary, error) {
 	machine := c.getMachine()
 	machine.MaxLag, machine.LateTimerPercent = c.processes.Health.MaxLag, c.processes.Health.getLateTimerPercent()
 	machine.AudioFrameCount, machine.MissedAudioCount = summary.Result.Summary.CountTeacherAudio()
+	summary.Result.Traces.SetMachine(c.MachineIndex)
+	c.processes.Nodes = c.listNodes()
 	summary.Processes = c.processes
 	summary.Workload, err = computeDigest(c.plan.Scenario)
 	return summary, err

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -164,6 +165,8 @@ func (p *ProcessReport) add(other *ProcessReport) {
 	health.add(p.Health)
 	health.add(other.Health)
 	p.Health = health
+	p.Nodes = maps.Clone(p.Nodes)
+	maps.Copy(p.Nodes, other.Nodes)
 	p.Joins.add(other.Joins)
 	p.Storms.add(&other.Storms)
 	p.NodeFailure = strings.TrimSpace(p.NodeFailure + "\n" + other.NodeFailure)

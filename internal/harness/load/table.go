@@ -32,6 +32,7 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 		r.printRoles(table)
 		p.printFaults(table)
 		p.printStalls(table)
+		r.printIncidents(table)
 		r.printControl(table)
 		fmt.Fprintf(table, "generator: %.3f%% of timers %v late; the largest lag was %v\n",
 			p.Health.getLateTimerPercent(), lateTimerLag, p.Health.MaxLag.Round(time.Millisecond))

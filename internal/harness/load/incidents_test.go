@@ -1,0 +1,35 @@
+package load
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/fault"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestIncidentGetsTheNearestCauseOnItsPath(t *testing.T) {
+	stallAt := func(seconds ...time.Duration) (stalls []Stall) {
+		for _, second := range seconds {
+			stalls = append(stalls, Stall{Start: second * time.Second, End: second*time.Second + 200*time.Millisecond})
+		}
+		return stalls
+	}
+	p := ProcessReport{
+		Nodes: map[link.NodeID]TracedNode{7: {"relay-1", 1}}, Faults: []fault.Record{{Seconds: 40}},
+		Machines: []MachineReport{
+			{Index: 0, Stalls: stallAt(10, 20, 30), UpstreamClasses: []string{"physics"}},
+			{Index: 1, Stalls: stallAt(10, 20)},
+			{Index: 2, Stalls: stallAt(10)},
+			{Index: 3, Stalls: stallAt(50), UpstreamClasses: []string{"algebra"}},
+		},
+	}
+	for second, expected := range map[int]string{10: "students' machine", 20: "their node's", 30: "a core's", 41: "a fault", 50: "nothing"} {
+		incident := actor.Incident{IncidentKey: actor.IncidentKey{Node: 7, Class: "physics", Machine: 2, Second: second}}
+		if cause := p.findCause(&incident); !strings.Contains(cause, expected) {
+			t.Errorf("the incident in second %d coincides with %q, expected %q", second, cause, expected)
+		}
+	}
+}
