@@ -21,6 +21,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Region {{ $labels.region }} needs {{ $value }} relay workers for its present and coming classes"
+      - alert: ClassroomTURNNearlyFull
+        expr: classroom_turn_allocation_count / classroom_turn_max_allocation_count > 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of the TURN allocations that it accepts"
       - alert: ClassroomMembersUnconfirmed
         expr: max(classroom_config_membership_unconfirmed_seconds) > 0
         labels: {severity: warning}

@@ -423,6 +423,7 @@ Bugs:
 Decisions:
 
 - [Gateways and ordinary input](decisions/gateway-guards.md)
+- [The gateway's packages](decisions/gateway-packages.md)
 
 Bugs:
 
@@ -447,6 +448,7 @@ Bugs:
 Decisions:
 
 - [WHIP, WHEP and ICE-TCP](decisions/standard-endpoints.md)
+- [TURN over TLS on the gateways' port 443](decisions/turn.md)
 
 Bugs:
 

@@ -28,8 +28,8 @@ const (
 	maxConcurrentProbes = 64
 )
 
-// probeMediaPorts connects to every core and relay that is not drained, as a student of the class name. The class's own clients
-// fail over, and so hide a blocked port.
+// probeMediaPorts connects to every core and relay that is not drained, and through every TURN server, as a student of the class
+// name. The class's own clients fail over, and so hide a blocked port.
 func probeMediaPorts(ctx context.Context, cluster *config.Cluster, admin *api.Client, name string) error {
 	current, statusErr := admin.GetStatus(ctx)
 	list, listErr := admin.GetMembership(ctx)
@@ -64,7 +64,7 @@ func probeMediaPorts(ctx context.Context, cluster *config.Cluster, admin *api.Cl
 		})
 	}
 	_ = probes.Wait() // No probe returns an error.
-	return errors.Join(failures...)
+	return errors.Join(append(failures, probeTURNServers(ctx, cluster, reply, certificate))...)
 }
 
 func probeTCP(ctx context.Context, address netip.AddrPort) error {

@@ -52,6 +52,9 @@ type Reply struct {
 	Relays []Endpoint `json:"relays"`
 	// Cores lists the primary core first.
 	Cores []Endpoint `json:"cores"`
+	// TURNURLs lists TURN servers for a client that reaches no node directly, the nearest first. Their username is Ticket, and their
+	// credential ICEPassword.
+	TURNURLs []string `json:"turn_urls,omitempty"`
 	// IsProvisional is set if the gateway does not reach the class's shard, so that Class.LogEpoch may be outdated.
 	IsProvisional bool `json:"provisional,omitempty"`
 	// GatewayURLs has the first of Health.GatewayURLs, for a client that knows no gateway to ask for its TicketStatus.

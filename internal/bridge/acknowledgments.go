@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"syscall"
 	"time"
@@ -15,8 +14,9 @@ type socketKey struct{}
 
 // AttachSocket is an http.Server.ConnContext. With it, a viewer's video waits until TCP has delivered the events before it.
 func AttachSocket(ctx context.Context, conn net.Conn) context.Context {
-	if encrypted, isEncrypted := conn.(*tls.Conn); isEncrypted {
-		conn = encrypted.NetConn()
+	// TLS and the listener that is shared with TURN both wrap a connection.
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return AttachSocket(ctx, wrapper.NetConn())
 	}
 	if tcp, isTCP := conn.(*net.TCPConn); isTCP {
 		if socket, err := tcp.SyscallConn(); err == nil {

@@ -53,7 +53,7 @@ type handlerFunc func(w http.ResponseWriter, request *http.Request) error
 // ServeHTTP implements http.Handler. Credentials are bearer tokens, so any origin may call.
 func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Expose-Headers", "Location, ETag, Retry-After, WWW-Authenticate")
+	w.Header().Set("Access-Control-Expose-Headers", "Location, Link, ETag, Retry-After, WWW-Authenticate")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	s.mux.ServeHTTP(w, request)
@@ -114,6 +114,12 @@ func (s *Server) newOfferHandler(isPublisher bool, start func(context.Context, *
 		if err != nil {
 			return err
 		}
+		var links []string
+		if !isPublisher && s.config.ListTURNLinks != nil {
+			if links, err = s.config.ListTURNLinks(received.claims.User); err != nil {
+				return err
+			}
+		}
 		opened, err := s.openSession(received.claims, isPublisher)
 		if err != nil {
 			return err
@@ -129,6 +135,7 @@ func (s *Server) newOfferHandler(isPublisher bool, start func(context.Context, *
 		w.Header().Set("Content-Type", sdpMediaType)
 		w.Header().Set("Location", getPathPrefix(request)+request.URL.Path+"/"+opened.id)
 		w.Header().Set("ETag", entityTag)
+		w.Header()["Link"] = links
 		w.WriteHeader(http.StatusCreated)
 		_, _ = io.WriteString(w, answer) // If the client has gone, connectTimeout ends the session.
 		return nil

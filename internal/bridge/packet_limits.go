@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -96,11 +97,25 @@ func (m limitedUDPMux) GetConn(ufrag string, address net.Addr) (net.PacketConn, 
 }
 
 type limitedTCPMux struct {
-	*ice.TCPMuxDefault
+	tcpMuxes
 	limiter *packetLimiter
 }
 
-func (m limitedTCPMux) GetConnByUfrag(ufrag string, isIPv6 bool, local net.IP) (net.PacketConn, error) {
-	conn, err := m.TCPMuxDefault.GetConnByUfrag(ufrag, isIPv6, local)
-	return limitedConn{conn, m.limiter}, err
+// GetAllConns implements ice.AllConnsGetter. It returns a connection of each port that is bound at local.
+func (m limitedTCPMux) GetAllConns(ufrag string, isIPv6 bool, local net.IP) (conns []net.PacketConn, _ error) {
+	for _, mux := range m.tcpMuxes {
+		if bound := mux.LocalAddr().(*net.TCPAddr).IP; bound.IsUnspecified() || bound.Equal(local) {
+			conn, err := mux.GetConnByUfrag(ufrag, isIPv6, local)
+			if err != nil {
+				return nil, err
+			}
+			conns = append(conns, limitedConn{conn, m.limiter})
+		}
+	}
+	return conns, nil
+}
+
+// GetConnByUfrag completes ice.TCPMux. pion calls GetAllConns in its place.
+func (limitedTCPMux) GetConnByUfrag(string, bool, net.IP) (net.PacketConn, error) {
+	return nil, errors.ErrUnsupported
 }

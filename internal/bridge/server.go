@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/netip"
 	"runtime"
@@ -22,7 +21,6 @@ import (
 	"github.com/pion/interceptor/pkg/nack"
 	"github.com/pion/logging"
 	"github.com/pion/webrtc/v4"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -67,11 +65,15 @@ type Gateway interface {
 type Config struct {
 	// ListenAddress is bound for UDP and TCP. Peers reach it at Address.
 	Address, ListenAddress netip.AddrPort
-	Gateway                Gateway
-	Visits                 VisitRecorder
-	Logger                 *slog.Logger
+	// SecondAddress, if valid, is bound and announced too, normally for the other IP family.
+	SecondAddress netip.AddrPort
+	Gateway       Gateway
+	Visits        VisitRecorder
+	Logger        *slog.Logger
 	// Mesh reaches the cores, and is safe for concurrent use. Pass their replies to HandleMessage.
 	Mesh link.Mesh
+	// ListTURNLinks, if set, returns the values of the Link header that give a WHEP player of user its TURN servers.
+	ListTURNLinks func(user class.UserID) ([]string, error)
 	// GetCPUTime returns the CPU time that the process has used.
 	GetCPUTime func() time.Duration
 }
@@ -91,7 +93,7 @@ type Server struct {
 	config Config
 	mux    *http.ServeMux
 	udpMux ice.UDPMux
-	tcpMux *ice.TCPMuxDefault
+	tcpMux tcpMuxes
 	// settings holds what all sessions have in common.
 	settings webrtc.SettingEngine
 	// answerSlots leaves half of the cores to the media, whatever offers cost.
@@ -112,30 +114,16 @@ type Server struct {
 	refusedRequests, droppedFrames, lostPackets atomic.Uint64
 }
 
-// Listen binds the media port. The caller must call Close.
+// Listen binds the media ports. The caller must call Close.
 func Listen(config Config) (*Server, error) {
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.ListenAddress))
-	if err != nil {
-		return nil, fmt.Errorf("bind WebRTC address: %w", err)
-	}
-	wrapped, err := wrapSocket(socket, config.ListenAddress.Addr())
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("request the destination addresses of packets: %w", err), socket.Close())
-	}
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.ListenAddress))
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("bind WebRTC address: %w", err), socket.Close())
-	}
 	// A session's failure is logged once, with its cause. pion's own messages would repeat it per packet.
 	loggers := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
 	s := &Server{
 		config: config, load: loadMeter{coreCount: min(float64(runtime.GOMAXPROCS(0)), quota.ReadCPUCount())},
 		sessions: map[string]*session{}, byOwner: map[owner]*session{}, feeds: map[feedKey]*feed{},
-		udpMux: newAddressMux(loggers.NewLogger("udp"), wrapped),
-		tcpMux: ice.NewTCPMuxDefault(ice.TCPMuxParams{
-			Listener: tcpListener{netutil.LimitListener(listener, maxTCPConnectionCount)}, Logger: loggers.NewLogger("tcp"),
-			ReadBufferSize: tcpReadPacketCount, WriteBufferSize: tcpWriteBufferSize,
-		}),
+	}
+	if err := s.bindPorts(loggers); err != nil {
+		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.mux, s.answerSlots = s.newMux(), semaphore.NewWeighted(max(int64(s.load.coreCount)/2, 1))
@@ -155,9 +143,6 @@ func Listen(config Config) (*Server, error) {
 	settings.SetSCTPMinCwnd(minCongestionWindow)
 	settings.SetSCTPFastRtxWnd(minCongestionWindow)
 	s.settings = settings
-	if err := errors.Join(socket.SetReadBuffer(socketBufferSize), socket.SetWriteBuffer(socketBufferSize)); err != nil {
-		return nil, errors.Join(fmt.Errorf("configure WebRTC: %w", err), s.Close())
-	}
 	s.tasks.Go(s.measureLoad)
 	return s, nil
 }
@@ -288,22 +273,4 @@ func (s *Server) connectClient(ctx context.Context, claims auth.Claims, id class
 func removeCandidates(offer string) string {
 	isCandidate := func(line string) bool { return strings.HasPrefix(line, "a=candidate:") }
 	return strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(offer)), isCandidate), "")
-}
-
-// replaceCandidates lists only address in answer, because pion knows only the addresses that it has bound.
-func replaceCandidates(answer string, address netip.AddrPort) string {
-	var result strings.Builder
-	hasCandidates := false
-	for line := range strings.Lines(answer) {
-		if !strings.HasPrefix(line, "a=candidate:") {
-			result.WriteString(line)
-		} else if !hasCandidates {
-			hasCandidates = true
-			fmt.Fprintf(&result,
-				"a=candidate:1 1 udp 2130706431 %[1]s %[2]d typ host\r\na=candidate:2 1 tcp 1518280447 %[1]s %[2]d typ host tcptype "+
-					"passive\r\n",
-				address.Addr(), address.Port())
-		}
-	}
-	return result.String()
 }

@@ -177,7 +177,7 @@ func (s *Server) answerOffer(ctx context.Context, peer *webrtc.PeerConnection, o
 	case <-gathered:
 		// WHIP requires this attribute, which pion does not write.
 		text := strings.ReplaceAll(peer.LocalDescription().SDP, "a=rtcp-mux\r\n", "a=rtcp-mux\r\na=rtcp-mux-only\r\n")
-		return replaceCandidates(text, s.config.Address), nil
+		return replaceCandidates(text, s.config.Address, s.config.SecondAddress), nil
 	case <-ctx.Done():
 		return "", ctx.Err()
 	}

@@ -54,6 +54,8 @@ type Cluster struct {
 	// AllowedOrigins are the only other sites that may embed the page. They also exchange messages with it.
 	AllowedOrigins []string `yaml:"allowed_origins,omitempty,flow" restart:""`
 	Branding       Branding `yaml:"branding,omitzero" restart:""`
+	// HasTURN makes each gateway with a PublicURL relay the media of browsers that reach no node directly.
+	HasTURN bool `yaml:"turn,omitempty" restart:""`
 	// WebhookURL, if set, receives the events of all classes.
 	WebhookURL string `yaml:"webhook_url,omitempty" restart:""`
 	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
@@ -101,6 +103,8 @@ type Node struct {
 	// HTTPAddress is the TCP address of a gateway's API and web client.
 	HTTPAddress       netip.AddrPort `yaml:"http_address"`
 	HTTPListenAddress netip.AddrPort `yaml:"http_listen_address"`
+	// SecondHTTPAddress, if set, is a further address for browsers, normally of the other IP family. The gateway binds it as it is.
+	SecondHTTPAddress netip.AddrPort `yaml:"second_http_address"`
 	// TLSCertificate and TLSKey are the PEM files that a gateway presents to browsers, absolute or in the
 	// secrets directory. Without them it presents its cluster certificate.
 	TLSCertificate string `yaml:"tls_certificate,omitempty"`
@@ -113,6 +117,8 @@ type Node struct {
 	// WebRTCAddress, if set, is the UDP and TCP address at which WHIP and WHEP peers reach a gateway.
 	WebRTCAddress       netip.AddrPort `yaml:"webrtc_address"`
 	WebRTCListenAddress netip.AddrPort `yaml:"webrtc_listen_address"`
+	// SecondWebRTCAddress, if set, is to WebRTCAddress what SecondHTTPAddress is to HTTPAddress.
+	SecondWebRTCAddress netip.AddrPort `yaml:"second_webrtc_address"`
 	// DebugAddress, if set, serves readiness, metrics and profiles without authentication.
 	DebugAddress netip.AddrPort `yaml:"debug_address"`
 
@@ -152,7 +158,8 @@ func (n *Node) GetURL() string {
 
 // UsesTLS reports whether a gateway serves HTTPS. By default only one on loopback does not.
 func (n *Node) UsesTLS() bool {
-	return n.TLSCertificate != "" || !n.PlainHTTP && !n.GetHTTPListenAddress().Addr().IsLoopback()
+	isLocal := n.GetHTTPListenAddress().Addr().IsLoopback() && (!n.SecondHTTPAddress.IsValid() || n.SecondHTTPAddress.Addr().IsLoopback())
+	return n.TLSCertificate != "" || !n.PlainHTTP && !isLocal
 }
 
 // FindFixedDifference returns a field that differs from running and that only a restart can apply, or "".
@@ -167,6 +174,8 @@ func (n *Node) FindFixedDifference(running *Node) string {
 		{"http_address", n.GetHTTPListenAddress() == running.GetHTTPListenAddress()},
 		{"webrtc_address", n.WebRTCAddress == running.WebRTCAddress},
 		{"webrtc_listen_address", n.WebRTCListenAddress == running.WebRTCListenAddress},
+		{"second_http_address", n.SecondHTTPAddress == running.SecondHTTPAddress},
+		{"second_webrtc_address", n.SecondWebRTCAddress == running.SecondWebRTCAddress},
 		{"egress_mbps", n.EgressMbps == running.EgressMbps}, {"has_predecessor", n.HasPredecessor == running.HasPredecessor},
 		{"generation", n.Generation == running.Generation},
 		{"debug_address", n.DebugAddress == running.DebugAddress}, {"plain_http or tls_certificate", n.UsesTLS() == running.UsesTLS()},

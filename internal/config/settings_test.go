@@ -17,6 +17,8 @@ func changeValue(value reflect.Value) {
 		changeValue(value.Field(0))
 	case value.Kind() == reflect.Slice:
 		value.Set(reflect.Append(value, reflect.Zero(value.Type().Elem())))
+	case value.Kind() == reflect.Bool:
+		value.SetBool(true)
 	case value.CanInt():
 		value.SetInt(1)
 	case value.CanUint():

@@ -80,7 +80,7 @@ func (c *Cluster) Validate() error {
 	if c.AssetBaseURL != "" && !baseURLPattern.MatchString(c.AssetBaseURL) {
 		return newFieldError("asset_base_url", c.AssetBaseURL, "expected a URL such as https://cdn.example.org/classroom/")
 	}
-	if err := c.validateEmbedding(); err != nil {
+	if err := cmp.Or(c.validateEmbedding(), c.validateTURN()); err != nil {
 		return err
 	}
 	if c.MemberTimeoutSeconds != 0 && c.MemberTimeoutSeconds < minMemberTimeoutSeconds {
@@ -203,7 +203,9 @@ func (n *Node) validateAddresses(prefix string, uses firstUses) error {
 		{"second_media_address", n.SecondMediaAddress, hasMedia, false, "public udp"},
 		{"http_address", n.HTTPAddress, hasHTTP, hasHTTP, "tcp"},
 		{"http_listen_address", n.HTTPListenAddress, hasHTTP, false, ""},
-		{"webrtc_address", n.WebRTCAddress, hasHTTP, n.WebRTCListenAddress.IsValid(), "public udp"},
+		{"second_http_address", n.SecondHTTPAddress, hasHTTP, false, "tcp"},
+		{"webrtc_address", n.WebRTCAddress, hasHTTP, n.WebRTCListenAddress.IsValid() || n.SecondWebRTCAddress.IsValid(), "public udp"},
+		{"second_webrtc_address", n.SecondWebRTCAddress, hasHTTP, false, "public udp"},
 		{"webrtc_listen_address", n.WebRTCListenAddress, hasHTTP, false, ""},
 		{"debug_address", n.DebugAddress, true, false, ""},
 	} {

@@ -782,6 +782,7 @@ components:
         session_token: {type: string, description: "A bearer token of 24 hours for requests whose parameter id names this class. It cannot join. A tablet's only reads the class and changes slides. A student gets one in a recorded class, and it only plays the recording"}
         relays: {type: array, items: {$ref: "#/components/schemas/Endpoint"}, description: "The active relay, the standby, then candidates"}
         cores: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
+        turn_urls: {type: array, items: {type: string}, description: "Up to three TURN servers, the nearest first, for a client that reaches no node directly. The username is the ticket, and the credential is ice_password"}
     Identity:
       type: object
       properties:
@@ -1158,6 +1159,7 @@ components:
         damaged_stores: {type: array, items: {type: string}}
         tombstones: {type: object, description: Only in replies between nodes}
         webhook_failure: {type: string, description: The last attempt of the webhook that a gateway is repeating}
+        is_turn_full: {type: boolean, description: Whether a gateway has as many TURN allocations as it accepts}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
         whep_problems: {type: array, items: {type: string}, description: The classes whose video some WHEP players of a gateway cannot play}
         recorder: {$ref: "#/components/schemas/Recorder"}

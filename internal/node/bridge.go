@@ -20,9 +20,10 @@ func (p *process) startBridge(ctx context.Context, server *gateway.Gateway, dire
 	p.endVisits = visits.endVisits
 	endpoints, err := bridge.Listen(bridge.Config{
 		Address: p.self.WebRTCAddress, ListenAddress: cmp.Or(p.self.WebRTCListenAddress, p.self.WebRTCAddress),
-		Gateway: server.Joins, Logger: p.logger, Visits: visits,
-		Mesh:       p.mesh.GetPort(presencePort),
-		GetCPUTime: func() time.Duration { return takeUsageSample(ctx, role{}).cpuTime },
+		SecondAddress: p.self.SecondWebRTCAddress, Gateway: server.Joins, Logger: p.logger, Visits: visits,
+		ListTURNLinks: server.Joins.ListTURNLinks,
+		Mesh:          p.mesh.GetPort(presencePort),
+		GetCPUTime:    func() time.Duration { return takeUsageSample(ctx, role{}).cpuTime },
 	})
 	if err != nil {
 		return nil, err

@@ -104,9 +104,11 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	if err != nil {
 		return role{}, err
 	}
+	relaying := p.newTURNServer()
 	var keyGeneration uint32
 	p.handleReload = func(cluster *config.Cluster, _ bool) {
 		server.Fleet.SetCluster(cluster)
+		relaying.SetCluster(cluster)
 		if current := p.keyGeneration.Load(); current != keyGeneration {
 			keyGeneration = current
 			endpoints.RevokeSessions()
@@ -153,6 +155,8 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		inspect: func(_ context.Context, query status.Query, report *status.Report) error {
 			endpoints.FillReport(report)
 			tombstones.AnswerQuery(query, report)
+			relayed := relaying.GetStats()
+			report.IsTURNFull = relayed.AllocationCount >= relayed.MaxAllocationCount
 			report.WebhookFailure = webhooks.GetFailure()
 			if endpoints.IsWatching(query.Class, query.User) {
 				report.Connections = []status.Connection{{State: status.StateWHEP, Layer: -1}}
@@ -160,10 +164,13 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 			return nil
 		},
 		getStats: func(context.Context) (map[string]any, error) {
-			return map[string]any{"gateway": server.GetStats(), "bridge": endpoints.GetStats(), "capacity": getCapacityMetrics(server)}, nil
+			return map[string]any{
+				"gateway": server.GetStats(), "bridge": endpoints.GetStats(), "capacity": getCapacityMetrics(server),
+				"turn": relaying.GetStats(),
+			}, nil
 		},
 		getStatus: func(context.Context) (any, error) { return flattenStats(server.GetStats()), nil },
-	}, p.startHTTPServer(ctx, "HTTP", p.self.GetHTTPListenAddress(), p.getHTTPSConfig(), server)
+	}, p.startGatewayServer(ctx, server, relaying)
 }
 
 // directoryDriver runs the directory client on one goroutine and implements store.Directory on it.

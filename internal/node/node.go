@@ -4,7 +4,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -207,7 +206,12 @@ func (p *process) startRole(ctx context.Context) error {
 	if !p.self.DebugAddress.IsValid() {
 		return nil
 	}
-	return p.startHTTPServer(ctx, "debug", p.self.DebugAddress, nil, p.newDebugHandler(started))
+	listener, err := net.Listen("tcp", p.self.DebugAddress.String())
+	if err != nil {
+		return fmt.Errorf("bind debug address: %w", err)
+	}
+	p.serveHTTP(ctx, listener, p.newDebugHandler(started))
+	return nil
 }
 
 // startTask runs a function that returns when ctx is canceled, with nil or with ctx's error.
@@ -220,16 +224,8 @@ func (p *process) startTask(ctx context.Context, run func(context.Context) error
 	})
 }
 
-func (p *process) startHTTPServer(
-	ctx context.Context, purpose string, address netip.AddrPort, tlsConfig *tls.Config, handler http.Handler,
-) error {
-	listener, err := net.Listen("tcp", address.String())
-	if err != nil {
-		return fmt.Errorf("bind %s address: %w", purpose, err)
-	}
-	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
-	}
+// serveHTTP serves handler on listener until ctx is canceled.
+func (p *process) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) {
 	server := &http.Server{
 		Handler:        handler,
 		ReadTimeout:    httpReadTimeout,
@@ -255,7 +251,6 @@ func (p *process) startHTTPServer(
 		}
 		return nil
 	})
-	return nil
 }
 
 func (p *process) getFloorConfig() floorclient.Config {

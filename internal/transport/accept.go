@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"slices"
@@ -174,6 +175,7 @@ func (l *Loop) answerCheck(c *connection, packet *udp.Packet) {
 	c.lastReceived = l.now
 	l.addAddress(c, packet.Remote)
 	if c.state != stateOpen {
+		c.clientPrefix = cmp.Or(l.server.readClientPrefix(packet), c.clientPrefix)
 		c.setup.sendBudget += amplificationFactor*len(packet.Payload) - len(l.stunReply.Raw)
 		if c.state == stateChecking && c.setup.isDTLSClient {
 			l.initiateHandshake(c, packet)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/pion/stun/v4"
@@ -72,6 +73,8 @@ type connection struct {
 	nextCheck timeline.Instant
 	// The remaining fields are set on an accepted connection.
 	holder holder
+	// clientPrefix is 0 unless a gateway has relayed a check of the peer. It then replaces the prefix of remote.
+	clientPrefix uint32
 	// addresses are the peer's authenticated addresses, the most recently added last.
 	addresses []netip.AddrPort
 	// recentTransactions holds prefixes of the latest STUN transaction IDs, newest first.
@@ -137,7 +140,7 @@ func (l *Loop) openConnection(c *connection, identity *link.Identity) {
 	}
 	c.state, c.lastReceived = stateOpen, l.now
 	if identity != nil {
-		identity.Prefix = admission.GetPrefix(c.remote.Addr())
+		identity.Prefix = cmp.Or(c.clientPrefix, admission.GetPrefix(c.remote.Addr()))
 	}
 	e.Schedule()
 	e.machine.HandleOpen(l.now, c.id, identity)

@@ -187,6 +187,8 @@ type Report struct {
 	// DrainedNodes holds the nodes that a gateway knows to have been stopped on purpose.
 	DrainedNodes []link.NodeID `json:"drained_nodes,omitempty"`
 
+	// IsTURNFull is set while a gateway has as many TURN allocations as it accepts.
+	IsTURNFull bool `json:"is_turn_full,omitempty"`
 	// WHEPRefusal says why a gateway takes no more WHEP viewers.
 	WHEPRefusal string `json:"whep_refusal,omitempty"`
 	// WHEPProblems describes the players of a gateway that cannot play their class's video.

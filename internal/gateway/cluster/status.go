@@ -179,6 +179,9 @@ func findGatewayProblems(name string, report *status.Report) (problems []string)
 	if report.WebhookFailure != "" {
 		problems = append(problems, fmt.Sprintf("%s cannot deliver the webhook of %s", name, report.WebhookFailure))
 	}
+	if report.IsTURNFull {
+		problems = append(problems, name+" takes no more TURN clients; add a gateway to its region")
+	}
 	if report.WHEPRefusal != "" {
 		problems = append(problems, fmt.Sprintf("%s takes no more WHEP viewers: %s", name, report.WHEPRefusal))
 	}

@@ -45,15 +45,17 @@ func New(fleetConfig Config, cluster *config.Cluster) *Fleet {
 
 // layout is what a gateway derives from the cluster file. It is never modified.
 type layout struct {
-	cluster   *config.Cluster
-	topology  *placement.Topology
-	endpoints map[link.NodeID]api.Endpoint
-	regions   []string
+	cluster     *config.Cluster
+	topology    *placement.Topology
+	endpoints   map[link.NodeID]api.Endpoint
+	regions     []string
+	turnServers []turnServer
 }
 
 // SetCluster replaces the cluster file. Relays that stay in it keep their reported load.
 func (f *Fleet) SetCluster(cluster *config.Cluster) {
 	next := &layout{cluster: cluster, topology: cluster.GetTopology(), endpoints: make(map[link.NodeID]api.Endpoint)}
+	next.turnServers = listTURNServers(cluster)
 	domains := next.topology.GetDomains()
 	for _, node := range cluster.Nodes {
 		if node.MediaAddress.IsValid() {

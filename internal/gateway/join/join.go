@@ -48,6 +48,7 @@ func (s *Service) JoinClass(ctx context.Context, request api.Request) (*api.Repl
 		return nil, err
 	}
 	reply.RejoinProof = s.tokens.Tickets.GetProofKey().ProveJoin(request.Token, reply.Class.ID)
+	reply.TURNURLs = s.fleet.SelectTURNURLs(cmp.Or(request.Region, s.fleet.Self.Region))
 	urls := s.fleet.ListPublicURLs()
 	reply.GatewayURLs = urls[:min(len(urls), maxReplyGatewayCount)]
 	// A student needs it only to rewind.

@@ -79,7 +79,7 @@ func (p *fallbackPoller) CloseSocket(socket udp.SocketID) {
 func (p *fallbackPoller) endFallback(socket udp.SocketID) {
 	if s := p.sockets[socket]; s != nil && s.attempt != nil {
 		// The delay lets the transport's last packet, its close alert, leave the queue.
-		time.AfterFunc(maxQueueDelay, s.attempt.cancel)
+		time.AfterFunc(MaxQueueDelay, s.attempt.cancel)
 	}
 	delete(p.sockets, socket)
 }
@@ -121,7 +121,7 @@ func (p *fallbackPoller) startAttempt(s *fallbackSocket) {
 			return
 		}
 		context.AfterFunc(ctx, func() { conn.Close() })
-		connected := newStream(conn, &p.inbox, maxQueueDelay)
+		connected := newStream(conn, &p.inbox, MaxQueueDelay)
 		started.stream.Store(connected)
 		connected.readFrames(s.packet)
 	}()

@@ -45,7 +45,7 @@ func Listen(ctx context.Context, address netip.AddrPort) (*Listener, error) {
 		return nil, err
 	}
 	return &Listener{
-		listener: listener, admissionTimeout: defaultAdmissionTimeout, queueDelay: maxQueueDelay,
+		listener: listener, admissionTimeout: defaultAdmissionTimeout, queueDelay: MaxQueueDelay,
 		maxConnectionCount: defaultMaxConnectionCount,
 	}, nil
 }

@@ -21,9 +21,10 @@ const (
 	// maxFrameSize is the transport's limit for inbound packets. A larger frame closes the connection.
 	maxFrameSize = 2048
 	lengthSize   = 2
-	// A packet is dropped if it has waited for maxQueueDelay, or if maxQueuedBytes wait behind it. The
-	// stream protocol repeats what is still useful, audio first. See journal/decisions/standard-endpoints.md.
-	maxQueueDelay  = 60 * time.Millisecond
+	// MaxQueueDelay is the longest time for which a packet waits for TCP before it is dropped. The stream protocol repeats what is
+	// still useful, audio first. See journal/decisions/standard-endpoints.md.
+	MaxQueueDelay = 60 * time.Millisecond
+	// A packet is also dropped if maxQueuedBytes wait behind it.
 	maxQueuedBytes = 256 << 10
 	// maxUnsentBytes bounds one write from the queue, and what the kernel holds unsent. Neither can be dropped any more.
 	maxUnsentBytes = 2 << 10
@@ -52,7 +53,7 @@ type stream struct {
 	// socket is nil if conn has no descriptor.
 	socket syscall.RawConn
 	inbox  *inbox
-	// queueDelay is maxQueueDelay, except in tests.
+	// queueDelay is MaxQueueDelay, except in tests.
 	queueDelay time.Duration
 	// inboxPacketCount is guarded by inbox.mutex.
 	inboxPacketCount int
@@ -70,6 +71,19 @@ func newStream(conn net.Conn, inbox *inbox, queueDelay time.Duration) *stream {
 		s.socket, _ = tcp.SyscallConn() // After an error every message is queued.
 	}
 	return s
+}
+
+// LimitUnsentBytes makes a write to a slow TCP connection block early, so that its backlog stays where the caller can drop it.
+func LimitUnsentBytes(conn net.Conn) error {
+	tcp, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return nil
+	}
+	socket, err := tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return limitUnsentBytes("", "", socket)
 }
 
 func appendFrame(destination, segment []byte) []byte {

@@ -5,6 +5,7 @@
 
 import type { Command, TransformOptions } from "../shared/messages";
 import { buildAnswer, type Credentials, type Endpoint } from "./sdp";
+import { isDirect, selectTurnUrls, TURN_DELAY_MS } from "./turn";
 
 /**
  * Chromium stops checking an unanswered UDP path after 15 s, and reports no failure while its TCP connection is pending.
@@ -39,17 +40,27 @@ interface Entry {
   answerDeadlineMs: number;
   /** Resolves once the connection has its local description. */
   offer: Promise<string>;
+  /** The TURN server that the connection prefers, unless it has none or has found a direct path. */
+  turnUrl: string | undefined;
+  /** Replaces a direct dial that has no answer by one that also uses TURN, and reports whether it has. */
+  fallBackToTurn?: () => boolean;
 }
 
 /** Owns the peer connections of one session, and the certificate and audio clock that they share. */
 export class Carrier {
   listener: CarrierListener;
+  /** The TURN servers of the join reply. */
+  turnUrls: string[] = [];
   readonly #connections = new Map<number, Entry>();
   readonly #worker: Worker;
   readonly #certificate: RTCCertificate;
   readonly #audioContext: AudioContext;
   /** The silence that each connection's track encodes. The encoded frames are the containers of upstream datagrams. */
   readonly #silence: ConstantSourceNode;
+  #lastPeerNumber = 0;
+  /** Set from a dial's fallback to TURN until a connection finds a direct path. Dials then use TURN from their start. */
+  #needsTurn = false;
+  #turnFailureCount = 0;
 
   constructor(worker: Worker, certificate: RTCCertificate, audioContext: AudioContext, listener: CarrierListener) {
     this.#worker = worker;
@@ -83,6 +94,7 @@ export class Carrier {
   close(connectionId: number): void {
     this.setFrameSupply(connectionId, false);
     const entry = this.#connections.get(connectionId);
+    if (entry?.turnUrl !== undefined && entry.answerDeadlineMs !== Infinity) this.#turnFailureCount++;
     entry?.connection.close();
     entry?.destination.stream.getAudioTracks()[0]?.stop();
     this.#connections.delete(connectionId);
@@ -104,7 +116,8 @@ export class Carrier {
     credentials: Credentials,
     rtpSenderCount: number,
   ): Promise<void> {
-    if (!this.#connections.has(connectionId)) this.prepareConnection(connectionId, rtpSenderCount);
+    if (!this.#connections.has(connectionId))
+      this.prepareConnection(connectionId, rtpSenderCount, this.#selectIceServers(credentials));
     const entry = this.#connections.get(connectionId) as Entry;
     entry.answerDeadlineMs = performance.now() + DIAL_TIMEOUT_MS;
     this.setFrameSupply(connectionId, true);
@@ -114,23 +127,58 @@ export class Carrier {
       setTimeout(resolve, GATHERING_TIMEOUT_MS);
     });
     await Promise.all([entry.connection.setRemoteDescription({ type: "answer", sdp }), checking]);
+    if (entry.turnUrl !== undefined || this.turnUrls.length === 0) return;
+    entry.fallBackToTurn = () => {
+      if (this.#connections.get(connectionId) !== entry || entry.answerDeadlineMs === Infinity) return false;
+      // Beside a direct connection, a silent relay has failed, and its thousands of viewers must not all turn to the gateways. A core
+      // has few clients, and a firewall can block its port alone.
+      if (rtpSenderCount === 1 && this.#hasDirectConnection()) return false;
+      this.#needsTurn = true;
+      this.close(connectionId);
+      void this.dial(connectionId, endpoint, { ...credentials, isNodeActive: false }, rtpSenderCount);
+      return true;
+    };
+    setTimeout(entry.fallBackToTurn, TURN_DELAY_MS);
+  }
+
+  #hasDirectConnection(): boolean {
+    return [...this.#connections.values()].some(
+      ({ connection, turnUrl }) => turnUrl === undefined && connection.connectionState === "connected",
+    );
+  }
+
+  #selectIceServers({ ticket, password }: Credentials): RTCIceServer[] {
+    if (!this.#needsTurn) return [];
+    const preferredUrls = Array.from(this.#connections.values(), ({ turnUrl }) => turnUrl);
+    const selectedUrls = selectTurnUrls(this.turnUrls, preferredUrls, this.#turnFailureCount);
+    return selectedUrls.map((urls) => ({ urls, username: ticket, credential: password }));
+  }
+
+  /** Returns to direct dials if the open connection of `entry` has not needed its TURN servers. */
+  async #checkPath(entry: Entry): Promise<void> {
+    if (entry.turnUrl === undefined || !(await isDirect(entry.connection))) return;
+    entry.turnUrl = undefined;
+    this.#needsTurn = false;
   }
 
   /** Does the part of a later `dial` that depends on no node, which is most of its CPU time. */
-  prepareConnection(connectionId: number, rtpSenderCount = 1): void {
+  prepareConnection(connectionId: number, rtpSenderCount = 1, iceServers: RTCIceServer[] = []): void {
+    const peerNumber = ++this.#lastPeerNumber;
     const connection = new RTCPeerConnection({
+      iceServers,
       certificates: [this.#certificate],
       bundlePolicy: "max-bundle",
       ...("RTCRtpScriptTransform" in globalThis ? {} : { encodedInsertableStreams: true }),
     });
     const destination = new MediaStreamAudioDestinationNode(this.#audioContext, { channelCount: 1 });
     const track = destination.stream.getAudioTracks()[0] as MediaStreamTrack;
-    const entry = {
+    const entry: Entry = {
       connection,
       destination,
       isSupplying: false,
       answerDeadlineMs: Infinity,
       offer: Promise.resolve(""),
+      turnUrl: iceServers[0]?.urls.toString(),
     };
     this.#connections.set(connectionId, entry);
     connection.oniceconnectionstatechange = () => {
@@ -143,20 +191,21 @@ export class Carrier {
       if (connection.connectionState === "connected") {
         entry.answerDeadlineMs = Infinity;
         this.listener.handleOpen(connectionId);
-      } else if (connection.connectionState === "failed") {
+        void this.#checkPath(entry);
+      } else if (connection.connectionState === "failed" && !entry.fallBackToTurn?.()) {
         this.#fail(connectionId, "ICE or DTLS failed");
       }
     };
 
     // Chromium delivers nothing unless the transforms are set in the same task as addTransceiver.
     const { sender, receiver } = connection.addTransceiver(track, { direction: "sendrecv" });
-    this.#attachTransform(sender, { connectionId, direction: "send" });
-    this.#attachTransform(receiver, { connectionId, direction: "receive" });
+    this.#attachTransform(sender, { connectionId, peerNumber, direction: "send" });
+    this.#attachTransform(receiver, { connectionId, peerNumber, direction: "receive" });
     // A bundled video section raises Chromium's UDP receive buffer, which a keyframe would overflow.
     connection.addTransceiver("video", { direction: "inactive" });
     for (let index = 1; index < rtpSenderCount; index++) {
       const transceiver = connection.addTransceiver(track, { direction: "sendonly" });
-      this.#attachTransform(transceiver.sender, { connectionId, direction: "send" });
+      this.#attachTransform(transceiver.sender, { connectionId, peerNumber, direction: "send" });
     }
 
     entry.offer = connection.setLocalDescription().then(() => connection.localDescription?.sdp ?? "");

@@ -26,6 +26,7 @@ interface Reply {
   provisional?: boolean;
   relays: NodeEndpoint[] | null;
   cores: NodeEndpoint[];
+  turn_urls?: string[];
 }
 
 /** Everything that is needed to connect to any node of the class. */
@@ -42,6 +43,8 @@ export interface Admission {
   rejoinProof?: string | undefined;
   credentials: Credentials;
   endpoints: Map<number, Endpoint>;
+  /** The TURN servers that accept `credentials`. */
+  turnUrls: string[];
   config: Omit<ParticipantConfig, "video">;
 }
 
@@ -207,6 +210,7 @@ export async function requestAdmission(
     rejoinProof: reply.rejoin_proof,
     credentials: { ticket: reply.ticket, password: reply.ice_password },
     endpoints: new Map([...relays, ...reply.cores].map((endpoint) => [endpoint.node, endpoint])),
+    turnUrls: reply.turn_urls ?? [],
     config: {
       classId: reply.class.id,
       logEpoch: reply.class.log_epoch ?? 0,

@@ -167,6 +167,7 @@ async function startSession(options: JoinOptions, preparation: Preparation): Pro
   try {
     const connecting = Promise.all([preparation.carrier, waitForAdmission(options, preparation)]).then(
       async ([carrier, admission]) => {
+        carrier.turnUrls = admission.turnUrls;
         await dialEarly(preparation, carrier, admission);
         return { carrier, admission };
       },

@@ -8,6 +8,7 @@ import { createEventChannel, readEvents } from "./event-channel";
 import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
 import { checkResponse, getApiUrl, isFinalError, JOIN_TIMEOUT_MS, JoinError } from "./join";
 import { startTimeout } from "./timeout";
+import { parseIceServers, TURN_DELAY_MS } from "./turn";
 import { type SlideAnnouncement, SlideLoader } from "./watch-slides";
 
 /** A gateway sends a report for each track every second, also while the class is silent. */
@@ -97,8 +98,24 @@ async function monitorPackets(connection: RTCPeerConnection, handleChange: (isAr
   }
 }
 
-export async function watchClass({ token, className, layer, handleEvent, ...gateways }: WatchOptions): Promise<Watch> {
-  const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+/** Resolves when `connection` has a path, or after `timeoutMs`. */
+function waitForPath(connection: RTCPeerConnection, timeoutMs: number): Promise<void> {
+  return new Promise((resolve) => {
+    const resolveIfConnected = () => connection.iceConnectionState === "connected" && resolve();
+    connection.addEventListener("iceconnectionstatechange", resolveIfConnected);
+    resolveIfConnected();
+    setTimeout(resolve, timeoutMs);
+  });
+}
+
+export function watchClass(options: WatchOptions): Promise<Watch> {
+  return openWatch(options, []);
+}
+
+/** Without `iceServers`, it starts again with the answer's TURN servers if the gateway does not answer directly. */
+async function openWatch(options: WatchOptions, iceServers: RTCIceServer[]): Promise<Watch> {
+  const { token, className, layer, handleEvent, ...gateways } = options;
+  const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle", iceServers });
   try {
     const addReceiver = (kind: string) => connection.addTransceiver(kind, { direction: "recvonly" }).receiver.track;
     const videoTracks = layer === undefined ? [] : [addReceiver("video")];
@@ -158,9 +175,10 @@ export async function watchClass({ token, className, layer, handleEvent, ...gate
     events.onerror = () => {
       if (events.readyState === EventSource.CLOSED) disconnect();
     };
+    const fallbackServers = iceServers.length === 0 ? parseIceServers(response.headers.get("Link")) : [];
     let hasConnected = false;
     connection.oniceconnectionstatechange = () => {
-      if (connection.iceConnectionState === "failed") disconnect();
+      if (connection.iceConnectionState === "failed" && (hasConnected || fallbackServers.length === 0)) disconnect();
       if (connection.iceConnectionState !== "connected" || hasConnected) return;
       hasConnected = true;
       handleEvent({ type: "connected" });
@@ -171,6 +189,13 @@ export async function watchClass({ token, className, layer, handleEvent, ...gate
       close();
       throw error;
     });
+    if (fallbackServers.length > 0) {
+      await waitForPath(connection, TURN_DELAY_MS);
+      if (!hasConnected && connection.signalingState !== "closed") {
+        close();
+        return openWatch(options, fallbackServers);
+      }
+    }
     return { gatewayUrl, teacherStream, speakerStreams, close };
   } catch (error) {
     connection.close();

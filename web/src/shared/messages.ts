@@ -17,6 +17,8 @@ export const EARLY_CONNECTION_ID = 1;
 /** Identifies an encoded transform to the worker. */
 export interface TransformOptions {
   connectionId: number;
+  /** Grows with each peer connection. A later one with the same `connectionId` replaces one that has not opened. */
+  peerNumber: number;
   direction: "send" | "receive";
 }
 

@@ -8,6 +8,8 @@ export class Channel {
   isOpen = false;
   /** Whether ICE has connected, which precedes the DTLS handshake. */
   isAnswered = false;
+  /** `TransformOptions.peerNumber` of the attached transforms, or 0 without any. */
+  peerNumber = 0;
   readonly sender: DatagramSender;
   readonly #readers: ReadableStreamDefaultReader<RTCEncodedAudioFrame>[] = [];
 

@@ -295,8 +295,16 @@ function openChannel(connectionId: number): void {
   participant?.handleOpen(connectionId);
 }
 
-function attachTransform({ connectionId, direction }: TransformOptions, transformer: ReadableWritablePair): void {
-  const channel = channels.get(connectionId);
+function attachTransform(options: TransformOptions, transformer: ReadableWritablePair): void {
+  const { connectionId, peerNumber, direction } = options;
+  let channel = channels.get(connectionId);
+  if (channel !== undefined && channel.peerNumber !== 0 && channel.peerNumber !== peerNumber) {
+    // The frames of a replaced peer connection would carry no datagram.
+    channel.close();
+    channel = createChannel(connectionId);
+    channels.set(connectionId, channel);
+  }
+  if (channel !== undefined) channel.peerNumber = peerNumber;
   if (direction === "send") {
     channel?.attachSender(transformer);
     return;

@@ -1,0 +1,157 @@
+/** TURN over TLS, for a school whose proxy passes only TLS on port 443 to the academy's domain. */
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { type AddressInfo, connect } from "node:net";
+import { pipeline } from "node:stream";
+import { type TestContext, test } from "node:test";
+import { selectTurnUrls, TURN_DELAY_MS } from "../src/lib/turn";
+import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
+import { binary, type Cluster, startCluster } from "./support/cluster";
+import { publishGatewayUrl } from "./support/gateways";
+import { createCertificate, DOMAIN, openLobbyAt } from "./support/https";
+import { Fixture, type Person } from "./support/person";
+import { waitUntil } from "./support/process";
+
+const GATEWAY_NAMES = ["gateway-1", "gateway-2"];
+const TLS_HANDSHAKE_TYPE = 22;
+
+/** Returns the value of an address field in a node's entry of the cluster file. */
+function findAddress(cluster: Cluster, node: string, field: string): string {
+  return new RegExp(`name: ${node}\\n[^]*? ${field}: (\\S+)`).exec(readFileSync(cluster.config, "utf8"))?.[1] as string;
+}
+
+async function readAllocationCount(cluster: Cluster, gateway: string): Promise<number> {
+  const metrics = await (await fetch(`http://${findAddress(cluster, gateway, "debug_address")}/metrics`)).text();
+  return Number(/^classroom_turn_allocation_count\S* (\d+)/m.exec(metrics)?.[1]);
+}
+
+/** Restarts the gateways of `cluster` with names, the certificate and TURN. Returns their processes. */
+async function restartGateways(t: TestContext, cluster: Cluster, certificatePath: string, keyPath: string) {
+  const config = readFileSync(cluster.config, "utf8").replace(
+    /^( +)name: (gateway-\d)$/gm,
+    `$&\n$1public_url: https://$2.${DOMAIN}\n$1tls_certificate: ${certificatePath}\n$1tls_key: ${keyPath}`,
+  );
+  writeFileSync(cluster.config, `turn: true\n${config}`);
+  cluster.signalNodes("gateway", "SIGKILL");
+  const requestReadiness = (name: string) =>
+    fetch(`http://${findAddress(cluster, name, "debug_address")}/ready`).catch(() => undefined);
+  return Promise.all(
+    GATEWAY_NAMES.map(async (name) => {
+      await waitUntil(`${name} has stopped`, async () => (await requestReadiness(name)) === undefined);
+      const gateway = spawn(binary, ["node", name, "--config", cluster.config], { stdio: "ignore" });
+      t.after(() => gateway.kill("SIGKILL"));
+      await waitUntil(`${name} is ready`, async () => (await requestReadiness(name))?.ok);
+      return gateway;
+    }),
+  );
+}
+
+/** Starts a proxy that tunnels only TLS, and only to port 443 of the gateways' names. Returns its address. */
+async function startProxy(t: TestContext, cluster: Cluster): Promise<string> {
+  const proxy = createServer((_, response) => response.writeHead(403).end());
+  proxy.on("connect", ({ url }, socket) => {
+    socket.on("error", () => {});
+    const name = GATEWAY_NAMES.find((name) => url === `${name}.${DOMAIN}:443`);
+    if (name === undefined) return void socket.end("HTTP/1.1 403 Forbidden\r\n\r\n");
+    socket.write("HTTP/1.1 200 OK\r\n\r\n");
+    socket.once("data", (first: Buffer) => {
+      if (first[0] !== TLS_HANDSHAKE_TYPE) return void socket.destroy();
+      const gateway = connect(Number(findAddress(cluster, name, "http_address").split(":")[1]), "127.0.0.1");
+      gateway.write(first);
+      pipeline(socket, gateway, socket, () => {});
+    });
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  t.after(() => proxy.close());
+  return `127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+}
+
+async function waitUntilNewSound(person: Person): Promise<void> {
+  const oldCount = (await person.readProbe("heard")).length;
+  await waitUntil("there is sound", async () =>
+    (await person.readProbe("heard")).slice(oldCount).some(({ peak }) => peak > 0.01),
+  );
+}
+
+const options = { ...browserTestOptions, ...(isFirefox && { skip: "it needs Chromium's flags" }) };
+
+test("a school that passes only TLS to the academy's domain", options, async (t) => {
+  const cluster = await startCluster(t, []);
+  const { certificatePath, keyPath, trustFlag } = createCertificate(cluster.directory);
+  const gateways = await restartGateways(t, cluster, certificatePath, keyPath);
+  const extraArgs = [
+    trustFlag,
+    `--proxy-server=${await startProxy(t, cluster)}`,
+    "--proxy-bypass-list=<-loopback>",
+    "--webrtc-ip-handling-policy=disable_non_proxied_udp",
+  ];
+  const browser = await launchBrowser(t, { extraArgs });
+  const enterClass = async (user: string, probeOptions: object) => {
+    const url = `https://gateway-1.${DOMAIN}/#token=${cluster.issueToken("student", user, user)}`;
+    const person = await openLobbyAt(browser, url, probeOptions);
+    await person.joinClass();
+    return person;
+  };
+
+  await t.test("plays the class on the watch-only page", async () => {
+    const watcher = await enterClass("watcher", { missingApis: ["VideoDecoder"] });
+    await watcher.page.waitForSelector("#teacher.has-video");
+    await watcher.page.context().close();
+  });
+
+  const student = await enterClass("student", { voice: "student" });
+  await t.test("lets a student listen", () => waitUntilNewSound(student));
+
+  await t.test("keeps the student listening after the death of a gateway", async () => {
+    for (const name of GATEWAY_NAMES)
+      await waitUntil(`${name} relays`, async () => (await readAllocationCount(cluster, name)) > 0);
+    gateways[0]?.kill("SIGKILL");
+    // The player holds less than a second of sound.
+    await student.page.waitForTimeout(1000);
+    await waitUntilNewSound(student);
+  });
+
+  await t.test("lets the student speak through the other gateway", async () => {
+    await student.click("#hand");
+    await student.click("#accept");
+    await student.waitUntilText("#phase", "On stage");
+  });
+});
+
+test("a student with a direct path uses no TURN server for relays that have failed", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t, []);
+  writeFileSync(fixture.cluster.config, `turn: true\n${readFileSync(fixture.cluster.config, "utf8")}`);
+  await publishGatewayUrl(fixture.cluster);
+  const student = await fixture.enterClass("student", "student", { isUnobserved: true });
+  const activeNode = await waitUntil("a relay is active", async () => (await student.readProbe("status"))?.node);
+  const serverCounts = await student.page.evaluateHandle(() => {
+    const counts: number[] = [];
+    const { prototype } = RTCPeerConnection;
+    const original: () => Promise<void> = prototype.setLocalDescription;
+    prototype.setLocalDescription = function () {
+      counts.push(this.getConfiguration().iceServers?.length ?? 0);
+      return original.call(this);
+    };
+    return counts;
+  });
+  const relays = readFileSync(fixture.cluster.config, "utf8").matchAll(/id: (\d+)\s+name: (relay-\d)/g);
+  const otherRelays = [...relays].filter(([, id]) => Number(id) !== activeNode).map(([, , name]) => name as string);
+  await fixture.pauseNodes(otherRelays, async () => {
+    await waitUntil("the page dials a failed relay", async () => (await serverCounts.jsonValue()).length > 0);
+    await student.page.waitForTimeout(3 * TURN_DELAY_MS);
+  });
+  assert.deepEqual([...new Set(await serverCounts.jsonValue())], [0]);
+});
+
+test("a standby prefers another TURN server than the active connection", () => {
+  const urls = ["near", "second", "far"];
+  assert.deepEqual(selectTurnUrls(urls, [], 0), ["near", "second"]);
+  assert.deepEqual(selectTurnUrls(urls, ["near", undefined], 0), ["second", "near"]);
+  assert.deepEqual(selectTurnUrls(urls, ["second"], 0), ["near", "second"]);
+  assert.deepEqual(selectTurnUrls(urls, [], 1), ["near", "far"]);
+  assert.deepEqual(selectTurnUrls(["only"], ["only"], 1), ["only"]);
+});
