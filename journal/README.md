@@ -98,6 +98,7 @@ Decisions:
 - [Handoff and playout](decisions/handoff.md). The single playout position and the skipping on stage are **superseded** by [playout.md](decisions/playout.md).
 - [Playing and publishing real media in a browser](decisions/browser-playout.md)
 - [Keeping a session alive without its audio output](decisions/audio-output-failures.md)
+- [Tracing a restream](decisions/restreaming.md)
 
 Bugs:
 

@@ -128,6 +128,9 @@ type createClassCommand struct {
 	StartTimeout    time.Duration `help:"The same before the class has started. The default is 3h after --start, or else none."`
 	IsRecorded      bool          `name:"record" help:"Record the class. Its pages then say so."`
 	MaxVideoLayer   *int          `help:"Highest video layer for viewers: 0 is 180p, 1 is 360p and 2 is 720p."`
+	ViewerCode      bool          `help:"Show each student a moving code, which 'classroom student identify' resolves."`
+	RefuseWHEP      bool          `name:"refuse-whep" help:"Refuse students' WHEP players, and browsers that can only watch."`
+	RefuseDownloads bool          `help:"Offer students no download of the recording."`
 }
 
 func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) error {
@@ -142,6 +145,7 @@ func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) erro
 	schedule := api.Schedule{
 		Title: c.Title, ScheduledStart: c.Start, ExpectedViewerCount: c.ExpectedViewers, IsRecorded: c.IsRecorded,
 		MaxVideoLayer: c.MaxVideoLayer, Course: c.Course, ExternalID: c.ExternalID,
+		HasViewerCode: c.ViewerCode, RefusesWHEP: c.RefuseWHEP, RefusesDownloads: c.RefuseDownloads,
 		AwayTimeoutSeconds: uint32(c.AwayTimeout.Seconds()), StartTimeoutSeconds: uint32(c.StartTimeout.Seconds()),
 	}
 	return parent.callGateway(func(apiClient *api.Client) error {

@@ -32,9 +32,10 @@ type commandLine struct {
 	Capacity  capacityCommand  `cmd:"" help:"Show the relay workers that each region needs, now and for the coming classes."`
 	JoinToken joinTokenCommand `cmd:"" help:"Create, list and revoke the tokens with which cores and relays enrol."`
 	Member    memberCommand    `cmd:"" help:"List and revoke the cluster's members."`
-	Student   studentCommand   `cmd:"" help:"Look up, remove, ban and erase students."`
+	Student   studentCommand   `cmd:"" help:"Look up, identify, remove, ban and erase students."`
 	Token     tokenCommand     `cmd:"" help:"Print a signed token."`
 	Class     classCommand     `cmd:"" help:"Create, list and end classes."`
+	Course    courseCommand    `cmd:"" help:"Ban students from a whole course."`
 	Recording recordingCommand `cmd:"" help:"List, export, unpublish and delete recordings."`
 	Replica   replicaCommand   `cmd:"" help:"Inspect, recover, back up, restore and replace floor nodes."`
 

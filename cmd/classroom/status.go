@@ -145,6 +145,8 @@ type studentCommand struct {
 	Ban    banStudentCommand    `cmd:"" help:"Keep a student out of a class."`
 	Unban  unbanStudentCommand  `cmd:"" help:"End a ban or a removal."`
 	Erase  eraseStudentCommand  `cmd:"" help:"Erase a student's attendance, answers, questions and voice from all ended classes, for good."`
+
+	Identify identifyStudentCommand `cmd:"" help:"Find the student whose page has shown a viewer code."`
 }
 
 type studentArguments struct {

@@ -29,6 +29,10 @@ type scheduleChanges struct {
 	ExternalID      *string    `json:"external_id,omitempty" help:"New external ID."`
 	ExpectedViewers *uint32    `json:"expected_viewer_count,omitempty" help:"New audience for 'classroom capacity'."`
 	IsRecorded      *bool      `json:"is_recorded,omitempty" name:"record" negatable:"" help:"Whether to record the class."`
+
+	ViewerCode      *bool `json:"has_viewer_code,omitempty" negatable:"" help:"Whether students' pages show a viewer code."`
+	RefuseWHEP      *bool `json:"refuses_whep,omitempty" name:"refuse-whep" negatable:"" help:"Whether to refuse students' WHEP."`
+	RefuseDownloads *bool `json:"refuses_downloads,omitempty" negatable:"" help:"Whether to refuse students' downloads."`
 }
 
 type updateClassCommand struct {

@@ -34,6 +34,7 @@ const (
 	CodeForbidden      = "forbidden"
 	CodeBanned         = "banned"
 	CodeRemoved        = "removed"
+	CodeWHEPRefused    = "whep_refused"
 	CodeNotFound       = "not_found"
 	CodeTooLarge       = "too_large"
 	CodeRefused        = "refused"

@@ -30,6 +30,8 @@ type Class struct {
 	HasStarted bool `json:"has_started,omitempty"`
 	// IsDormant is internal to gateways.
 	IsDormant bool `json:"-"`
+	// ViewerCodeKey is a secret of the gateways.
+	ViewerCodeKey ViewerCodeKey `json:"-"`
 	Schedule
 }
 

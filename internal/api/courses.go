@@ -22,6 +22,8 @@ type Course struct {
 	// Upcoming holds the other running classes, the earliest first, and Earlier the ended ones that are not deleted, the latest first.
 	Upcoming []Lesson `json:"upcoming"`
 	Earlier  []Lesson `json:"earlier"`
+	// Canceled holds the scheduled classes that have ended without a start, the earliest first, until a week after that start.
+	Canceled []Lesson `json:"canceled,omitempty"`
 	// IsIncomplete reports that Earlier lacks classes, because floor control did not answer or the course has too many.
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 	// IsProvisional reports that Current may be outdated, because floor control did not answer. Another gateway may know better.

@@ -43,6 +43,8 @@ type Reply struct {
 	// SessionToken replaces a teacher's or moderator's token in requests that name Class.ID, also after that token has
 	// expired. It cannot join.
 	SessionToken string `json:"session_token,omitempty"`
+	// ViewerCode is set for a student of a class with HasViewerCode. A page shows it over the board and the video.
+	ViewerCode string `json:"viewer_code,omitempty"`
 	// RequestKey signs a student's requests. See link.SignRequest.
 	RequestKey string `json:"request_key,omitempty"`
 	// RejoinProof is for Request.RejoinProof. Unlike the ticket, it reaches no relay.

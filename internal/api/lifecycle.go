@@ -30,6 +30,12 @@ type Schedule struct {
 	IsRecorded bool `json:"is_recorded,omitempty"`
 	// MaxVideoLayer is the highest of the teacher's layers that viewers ask for, counted from 0. nil allows all.
 	MaxVideoLayer *int `json:"max_video_layer,omitempty"`
+	// HasViewerCode makes a student's page show a code over the pictures, which identifies the student in a recording of the screen.
+	HasViewerCode bool `json:"has_viewer_code,omitempty"`
+	// RefusesWHEP keeps students from watching over WHEP, because another player shows no code.
+	RefusesWHEP bool `json:"refuses_whep,omitempty"`
+	// RefusesDownloads keeps a student's page from storing the recording.
+	RefusesDownloads bool `json:"refuses_downloads,omitempty"`
 }
 
 // DefaultAwayTimeout outlasts a power cut at the teacher's home and a change of device.
@@ -87,6 +93,9 @@ type ClassInfo struct {
 	IsRecordingDeleted bool `json:"is_recording_deleted,omitempty"`
 	// Teacher is the one who is in the class now. Students are not told the ID.
 	Teacher *Teacher `json:"teacher,omitempty"`
+	// ViewerCode is as in Reply. ViewerCodeKey is internal to gateways.
+	ViewerCode    string        `json:"viewer_code,omitempty"`
+	ViewerCodeKey ViewerCodeKey `json:"-"`
 	// IsRecordingInterrupted is set while no recorder is recording a running class that has IsRecorded.
 	IsRecordingInterrupted bool `json:"is_recording_interrupted,omitempty"`
 }

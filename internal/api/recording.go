@@ -54,6 +54,9 @@ type Recording struct {
 	ErasedNameCount int `json:"erased_name_count"`
 	// SessionToken lets a student finish a replay after the link has expired.
 	SessionToken string `json:"session_token,omitempty"`
+	// ViewerCode is as in Reply. RefusesDownload is set for a student of a class with RefusesDownloads.
+	ViewerCode      string `json:"viewer_code,omitempty"`
+	RefusesDownload bool   `json:"refuses_download,omitempty"`
 	// Course and Start, which is Class.GetPlannedStart, identify a download while no gateway answers.
 	Course string    `json:"course,omitempty"`
 	Start  time.Time `json:"start"`

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
@@ -51,7 +52,8 @@ func (f *feed) waitForLog(ctx context.Context, running api.Class) error {
 	}
 }
 
-// pollNewestSessions asks the class's cores for the newest session of each student, until the feed ends.
+// pollNewestSessions announces the students' sessions to the class's cores, which end each student's older ones. It also ends the
+// sessions that the gateway would now refuse. It runs until the feed ends.
 func (f *feed) pollNewestSessions() {
 	for ticks := time.Tick(sessionPollInterval); ; {
 		select {
@@ -61,6 +63,7 @@ func (f *feed) pollNewestSessions() {
 		}
 		// After an error the class has no cores.
 		running, _ := f.server.config.Gateway.FindClass(f.ctx, f.key.className)
+		f.cancelRefusedViewers(&running)
 		for _, query := range f.encodeSessionQueries() {
 			for _, core := range running.Cores {
 				if core != 0 {
@@ -71,19 +74,31 @@ func (f *feed) pollNewestSessions() {
 	}
 }
 
-// encodeSessionQueries announces session 0, which replaces none. Each reconnection of a player is a new session, so with
-// their own numbers a forgotten player would end the student's client.
+func (f *feed) cancelRefusedViewers(running *api.Class) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for v := range f.viewers {
+		if !v.isStudent || running.ID != f.key.classID {
+			continue
+		}
+		if err := f.server.config.Gateway.CheckViewer(&auth.Claims{Role: auth.RoleStudent, User: v.owner.user}, running); err != nil {
+			v.cancel(err)
+		}
+	}
+}
+
+// encodeSessionQueries leaves out a session whose peer has not connected, so that an abandoned offer replaces no other.
 func (f *feed) encodeSessionQueries() (queries [][]byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for v := range f.viewers {
-		if !v.isStudent {
+		if !v.isStudent || !v.hasConnected.Load() {
 			continue
 		}
 		if len(queries) == 0 || len(queries[len(queries)-1]) > maxQuerySize {
 			queries = append(queries, nil)
 		}
-		queries[len(queries)-1] = presence.AppendSession(queries[len(queries)-1], v.getPerson(), 0)
+		queries[len(queries)-1] = presence.AppendSession(queries[len(queries)-1], v.getPerson(), v.sessionNumber.Load())
 	}
 	return queries
 }
@@ -99,7 +114,7 @@ func (s *Server) HandleMessage(message []byte) bool {
 	defer s.mutex.Unlock()
 	return presence.ReadSessions(message, func(person presence.Person, newest uint64) {
 		for _, listed := range s.sessions {
-			if v := listed.viewer; v != nil && v.isStudent && v.getPerson() == person && v.sessionNumber < newest {
+			if v := listed.viewer; v != nil && v.isStudent && v.getPerson() == person && v.sessionNumber.Load() < newest {
 				v.cancel(errReplaced)
 			}
 		}

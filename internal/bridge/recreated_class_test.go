@@ -19,6 +19,8 @@ func (recreatedClass) FindClass(context.Context, string) (api.Class, error) {
 	return api.Class{ID: 2}, nil
 }
 
+func (recreatedClass) CheckViewer(*auth.Claims, *api.Class) error { return nil }
+
 func (recreatedClass) AdmitPerson(context.Context, auth.Claims, api.Request) (*api.Reply, error) {
 	return &api.Reply{Class: api.Class{ID: 2}}, nil
 }

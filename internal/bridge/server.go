@@ -53,6 +53,8 @@ type Gateway interface {
 	AuthorizeToken(ctx context.Context, token, className string) (auth.Claims, error)
 	AdmitPerson(ctx context.Context, claims auth.Claims, request api.Request) (*api.Reply, error)
 	FindClass(ctx context.Context, name string) (api.Class, error)
+	// CheckViewer refuses a person who may not watch running over WHEP. It does not block.
+	CheckViewer(claims *auth.Claims, running *api.Class) error
 	// CheckEncoderLesson refuses a lesson that an encoder may enter only by its name.
 	CheckEncoderLesson(ctx context.Context, lesson api.Class, teacher class.UserID) error
 	// NumberSession returns a number above those of earlier sessions.

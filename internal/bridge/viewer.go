@@ -55,7 +55,7 @@ type viewer struct {
 	// videoCodecs holds the MIME types that the offer's video section can play.
 	videoCodecs []string
 	// sessionNumber orders a student's sessions on all nodes. It is set before the session is listed.
-	sessionNumber uint64
+	sessionNumber atomic.Uint64
 
 	// lateUntil is a client.Instant.
 	lateUntil atomic.Int64
@@ -101,6 +101,9 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 			`parameter "events" is %.40q, expected "channel" and an offer with a data channel`, received.query.Get("events"))
 	}
 	running, err := s.findOfferedClass(ctx, received)
+	if err == nil {
+		err = s.config.Gateway.CheckViewer(&received.claims, &running)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -138,10 +141,10 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 		go func() { v.cancel(channel.sendEvents(v, stream)) }()
 	}
 	if source := v.feed.source.Load(); v.isStudent && source != nil {
-		v.sessionNumber = s.config.Gateway.NumberSession()
+		v.sessionNumber.Store(s.config.Gateway.NumberSession())
 		go v.recordVisits(link.Identity{
 			Class: source.GetClass().GetRoute(), Role: link.RoleStudent, User: received.claims.User, Name: received.claims.Name,
-			Session: v.sessionNumber,
+			Session: v.sessionNumber.Load(),
 		}, source)
 	}
 	return answer, nil

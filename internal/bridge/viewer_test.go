@@ -21,6 +21,8 @@ func (fixedLog) NumberSession() uint64 { return fixedSessionNumber }
 
 func (fixedLog) FindClass(context.Context, string) (api.Class, error) { return api.Class{}, nil }
 
+func (fixedLog) CheckViewer(*auth.Claims, *api.Class) error { return nil }
+
 type sessionRecorder struct{ sessionNumber atomic.Uint64 }
 
 func (r *sessionRecorder) StartVisit(student link.Identity, _ client.ClassTime) func(time.Duration) {

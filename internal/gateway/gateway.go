@@ -54,6 +54,8 @@ type Config struct {
 	ReadUsage func(ctx context.Context, id class.ID) (directory.Usage, error)
 	// GetLogEpoch, if set, returns the last epoch that a shard has confirmed.
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
+	// GetCourseBans is as in store.Config.
+	GetCourseBans func() directory.CourseBans
 	// SpoolDirectory holds the PDF files that are being sent. It is the system's temporary directory if it is empty.
 	SpoolDirectory string
 	// LedgerDirectory is as in erasure.Config.
@@ -102,7 +104,7 @@ func New(c Config) *Gateway {
 	g.Fleet = fleet.New(fleet.Config{Self: c.Self, QueryNode: c.QueryNode, HasQueryRoute: c.HasQueryRoute}, c.Cluster)
 	g.Store = store.New(store.Config{
 		Directory: c.Directory, Recorders: c.Recorders, Clock: c.Clock, ReadUsage: c.ReadUsage, GetConfirmedEpoch: c.GetLogEpoch,
-		LedgerDirectory: c.LedgerDirectory, Logger: c.Logger,
+		GetCourseBans: c.GetCourseBans, LedgerDirectory: c.LedgerDirectory, Logger: c.Logger,
 	}, g.Fleet)
 	g.Tokens = tokens.New(c.Tokens, c.Tickets, c.Clock)
 	g.Recordings = recordings.New(g.Store, g.Fleet, g.Tokens)

@@ -15,6 +15,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/enrolment"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/erasure"
 	"zuhra.academy/classroom/internal/gateway/httpapi"
 	"zuhra.academy/classroom/internal/gateway/materials"
@@ -134,6 +135,11 @@ func (g *Gateway) getOperations() map[string]httpapi.Handler {
 		"PUT " + personPath + "/ban":    g.Joins.NewExclusionHandler(class.RequestBan),
 		"DELETE " + personPath + "/ban": g.Joins.NewExclusionHandler(class.RequestUnban),
 
+		"GET " + courseBansPath:   g.Joins.ListCourseBans,
+		"PUT " + courseBanPath:    g.Joins.NewCourseBanHandler(directory.OperationBanFromCourse),
+		"DELETE " + courseBanPath: g.Joins.NewCourseBanHandler(directory.OperationUnbanFromCourse),
+		"GET " + viewerCodePath:   limitReplies(g.Reports.ResolveViewerCode),
+
 		"PUT " + slidePath:    g.Materials.PutSlide,
 		"DELETE " + slidePath: g.Materials.DeleteSlide,
 
@@ -204,7 +210,8 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 	}
 	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) || request.Pattern == "GET "+ownResultsPath ||
 		strings.HasPrefix(request.Pattern, "GET "+questionsPath) || request.Pattern == "GET "+rankingPath ||
-		request.Pattern == "GET "+lateAnswersPath {
+		request.Pattern == "GET "+lateAnswersPath || request.Pattern == "GET "+viewerCodePath ||
+		strings.HasSuffix(request.Pattern, courseBanPath) {
 		return httpapi.MaxBodySize, reports.AttendanceTimeout
 	}
 	if request.Pattern == "GET "+boardPDFPath || request.Pattern == "GET "+notesPDFPath {

@@ -348,6 +348,35 @@ paths:
       responses:
         "200": {description: At most two seconds old, content: {application/json: {schema: {$ref: "#/components/schemas/Course"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/courses/{course}/bans:
+    parameters: [{name: course, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: listCourseBans
+      summary: List the students who are banned from a course, the newest ban first
+      responses:
+        "200": {description: The bans, content: {application/json: {schema: {$ref: "#/components/schemas/CourseBanList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/courses/{course}/bans/{user}:
+    parameters: [{name: course, in: path, required: true, schema: {type: string}}, $ref: "#/components/parameters/User"]
+    put:
+      operationId: banFromCourse
+      summary: Keep a student out of every lesson, recording and notes of a course
+      responses: *done
+    delete:
+      operationId: unbanFromCourse
+      summary: End a ban from a course, and the student's bans in its running lessons that have cores
+      responses: *done
+  /v1/classes/{name}/viewer-codes/{code}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/ClassID"
+      - {name: code, in: path, required: true, schema: {type: string}, description: "Ten digits. Spaces and hyphens are ignored"}
+    get:
+      operationId: resolveViewerCode
+      summary: Find the student whose page has shown a viewer code
+      responses:
+        "200": {description: At least one student, content: {application/json: {schema: {$ref: "#/components/schemas/ViewerCodeOwners"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/events:
     parameters: [{name: after, in: query, description: Selects the events after the one with this ID, schema: {type: string}}]
     get:
@@ -651,7 +680,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid_request, invalid_token, forbidden, banned, removed, not_found, refused, page_taken, too_large, rate_limited, unavailable, internal]}
+        code: {type: string, enum: [invalid_request, invalid_token, forbidden, banned, removed, whep_refused, not_found, refused, page_taken, too_large, rate_limited, unavailable, internal]}
         message: {type: string}
     Recording:
       type: object
@@ -667,6 +696,8 @@ components:
         erased_voice_count: {type: integer}
         erased_name_count: {type: integer}
         session_token: {type: string, description: "Lets a student finish a replay after the link has expired. It lasts 24 hours, and only plays this recording"}
+        viewer_code: &viewerCode {type: string, description: "For a student of a class with has_viewer_code, the text to show over its pictures"}
+        refuses_download: {type: boolean, description: "Set for a student of a class with refuses_downloads"}
         course: {type: string}
         start: {type: string, format: date-time, description: "The scheduled start, or else the time of the creation"}
         is_final: {type: boolean, description: "False while the recording can grow, or a recorder has a part only in memory"}
@@ -780,6 +811,7 @@ components:
         provisional: {type: boolean, description: "The gateway does not reach floor control, so the ticket's log epoch may be outdated. Prefer another gateway's reply"}
         gateway_urls: {type: array, items: {type: string}, description: "Up to three gateways with a public_url, for /v1/ticket-status"}
         session_token: {type: string, description: "A bearer token of 24 hours for requests whose parameter id names this class. It cannot join. A tablet's only reads the class and changes slides. A student gets one in a recorded class, and it only plays the recording"}
+        viewer_code: *viewerCode
         relays: {type: array, items: {$ref: "#/components/schemas/Endpoint"}, description: "The active relay, the standby, then candidates"}
         cores: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
         turn_urls: {type: array, items: {type: string}, description: "Up to three TURN servers, the nearest first, for a client that reaches no node directly. The username is the ticket, and the credential is ice_password"}
@@ -837,6 +869,9 @@ components:
           is_recorded: {type: boolean, description: "Makes the recorders store the class. It is refused in a cluster without one"}
           max_video_layer: {type: integer, minimum: 0, maximum: 2, description: "The highest layer for viewers: 180p, 360p or 720p"}
           expected_viewer_count: {type: integer, description: The audience for which /v1/capacity plans. It limits nothing}
+          has_viewer_code: {type: boolean, description: "A student's page shows a moving code over the board, the video and the replay"}
+          refuses_whep: {type: boolean, description: "Students cannot watch over WHEP, and so not in a browser that can only watch"}
+          refuses_downloads: {type: boolean, description: "A student's page offers no download of the recording, and removes an earlier one"}
           start_timeout_seconds: {type: integer, description: "The same in the state waiting. The default is 3 hours, or none without scheduled_start"}
         region: {type: string, description: "The teacher's region, which gets the primary core"}
     Class:
@@ -866,9 +901,29 @@ components:
         other_live: {$ref: "#/components/schemas/Lesson", description: "A live lesson, while the current one's teacher is reconnecting"}
         upcoming: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The other running classes, the earliest first"}
         earlier: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The ended classes, the latest first"}
+        canceled: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The lessons that have ended without a start, until a week after their scheduled start"}
         is_incomplete: {type: boolean, description: "Floor control did not answer, or over 1,000 classes have ended"}
         provisional: {type: boolean, description: "Floor control did not answer, so current may be outdated. Prefer another gateway's reply"}
         is_uncertain: {type: boolean, description: "Floor control did not say which lesson is this teacher's, so current is a guess. A join without class gets 503"}
+    CourseBanList:
+      type: object
+      properties:
+        bans: {type: array, items: {$ref: "#/components/schemas/CourseBan"}}
+    CourseBan:
+      type: object
+      properties:
+        student: {type: string, description: "Absent once the student has been erased. The ban stays in force"}
+        time: {type: string, format: date-time}
+        user: {type: string, description: Who has made the ban}
+    ViewerCodeOwners:
+      type: object
+      properties:
+        students: {type: array, items: {$ref: "#/components/schemas/ViewerCodeOwner"}, description: "Two students of a class rarely share a code"}
+    ViewerCodeOwner:
+      type: object
+      properties:
+        user: {type: string}
+        name: {type: string}
     Lesson:
       type: object
       properties:
@@ -955,6 +1010,7 @@ components:
         id: {type: integer}
         <<: *schedule
         state: {type: string, enum: [scheduled, waiting, live, away, ended, unknown]}
+        viewer_code: *viewerCode
         is_recording_interrupted: {type: boolean, description: No recorder is recording this recorded class}
         ended_at: {type: string, format: date-time}
         is_recording_deleted: {type: boolean}

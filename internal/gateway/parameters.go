@@ -47,6 +47,7 @@ var queryParameters = map[string][]string{
 	"DELETE " + voicePath:           {"id"},
 	"PUT " + captionsPath:           {"id"},
 	"DELETE " + captionsPath:        {"id"},
+	"GET " + viewerCodePath:         {"id"},
 	"GET " + usagePath:              {"id"},
 	"GET " + api.CapacityPath:       {"within_seconds"},
 	"GET " + logPath:                {"id", "page"},

@@ -23,6 +23,8 @@ var expectedCallers = map[string][]string{
 		"POST /v1/classes", "GET /v1/classes", "PATCH CLASS", "POST /v1/tokens", "GET CLASS/people/{user}", "DELETE CLASS/people/{user}",
 		"PUT CLASS/people/{user}/ban", "DELETE CLASS/people/{user}/ban", "DELETE CLASS/attendance", "GET /v1/capacity", "GET CLASS/usage",
 		"GET /v1/events", "DELETE /v1/students/{user}", "GET CLASS/audit", "DELETE CLASS/recording", "DELETE CLASS/recording/voices/{user}",
+		"GET CLASS/viewer-codes/{code}", "GET /v1/courses/{course}/bans", "PUT /v1/courses/{course}/bans/{user}",
+		"DELETE /v1/courses/{course}/bans/{user}",
 	},
 	"admin integration teacher teacher-session": {
 		"POST CLASS/late-answers",

@@ -31,6 +31,8 @@ type classListStore struct {
 type storedClassList struct {
 	Digest  uint64                  `cbor:"1,keyasint"`
 	Records []directory.ClassRecord `cbor:"2,keyasint"`
+
+	CourseBans directory.CourseBans `cbor:"3,keyasint,omitempty"`
 }
 
 type classListWitness struct {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -86,6 +87,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		GetLastContact:   p.queries.routes.getLastContact,
 		Recorders:        recorders,
 		GetLogEpoch:      directory.logEpochs.getEpoch,
+		GetCourseBans:    directory.getCourseBans,
 		GetRevokedNodes:  p.getRevokedNodes,
 		Web:              webHandler,
 	})
@@ -180,6 +182,8 @@ type directoryDriver struct {
 	sessionClock *join.SessionClock
 	// listStore may be nil.
 	listStore *classListStore
+	// courseBans holds those of the last list of classes, or nil.
+	courseBans atomic.Pointer[directory.CourseBans]
 	// visits records the attendance of WHEP viewers.
 	visits *floorclient.Client
 	calls  chan func(now timeline.Instant)
@@ -265,8 +269,11 @@ func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) 
 		d.client.ListClasses(now, func(records []directory.ClassRecord, err error) {
 			// A gateway admits nobody before its first list, unless it has inherited the clock.
 			sessionTime := d.sessionClock.Merge(d.client.MergeSessionTime(0))
+			if err == nil {
+				d.courseBans.Store(new(d.client.GetLastCourseBans()))
+			}
 			if d.listStore != nil {
-				var list storedClassList
+				list := storedClassList{CourseBans: d.client.GetLastCourseBans()}
 				list.Records, list.Digest = d.client.GetLastList()
 				d.listStore.recordRead(list, sessionTime, readUptime())
 			}
@@ -283,7 +290,17 @@ func (d *directoryDriver) inheritClasses(store *classListStore, stored []storedC
 		return nil, 0
 	}
 	records, sessionTime := store.inheritList(stored, readUptime())
+	if records != nil {
+		d.courseBans.Store(&stored[0].CourseBans)
+	}
 	return convertRecords(records), sessionTime
+}
+
+func (d *directoryDriver) getCourseBans() directory.CourseBans {
+	if bans := d.courseBans.Load(); bans != nil {
+		return *bans
+	}
+	return nil
 }
 
 func convertRecords(records []directory.ClassRecord) (classes []api.Class) {

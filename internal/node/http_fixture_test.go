@@ -165,7 +165,7 @@ func (f *floorFixture) startGateway(ctx context.Context) *gatewayFixture {
 	recorder.recorders = replay.NewRecorders(recorder, func() []link.NodeID { return []link.NodeID{firstGatewayID - 1} })
 	gatewayConfig := gateway.Config{
 		Cluster: f.cluster, Self: f.cluster.GetNodes(config.RoleGateway)[0], Tokens: tokens, Tickets: f.secrets.Tickets,
-		Directory: g.driver, Recorders: recorder.recorders, GetLogEpoch: g.driver.logEpochs.getEpoch,
+		Directory: g.driver, Recorders: recorder.recorders, GetLogEpoch: g.driver.logEpochs.getEpoch, GetCourseBans: g.driver.getCourseBans,
 		QueryNode: func(context.Context, link.NodeID, status.Query) (*status.Report, error) {
 			return nil, errors.New("no node runs")
 		},

@@ -61,7 +61,8 @@ func encodeSlide(width int) string {
 
 func listWriteCases() []writeCase {
 	const quizzes, slide, ban = classPath + "/quizzes", classPath + "/pages/{page}/slide", classPath + "/people/{user}/ban"
-	const creation = `{"name": "{name}", "scheduled_start": "2999-01-01T00:00:00Z", "is_recorded": true}`
+	const creation = `{"name": "{name}", "scheduled_start": "2999-01-01T00:00:00Z", "is_recorded": true, "course": "{name}"}`
+	const courseBan = api.CoursesPath + "/{course}/bans/{user}"
 	const recording, captions = classPath + "/recording", "WEBVTT\n\n00:01.000 --> 00:04.000\n"
 	var (
 		create      = writeRequest{"POST " + api.ClassesPath, creation}
@@ -85,6 +86,8 @@ func listWriteCases() []writeCase {
 		restore(writeRequest{target: "DELETE " + slide}, putSlide),
 		restore(putBan, unban),
 		restore(unban, putBan),
+		restore(writeRequest{target: "PUT " + courseBan}, writeRequest{target: "DELETE " + courseBan}),
+		restore(writeRequest{target: "DELETE " + courseBan}, writeRequest{target: "PUT " + courseBan}),
 		restore(writeRequest{target: "DELETE " + classPath + "/people/{user}"}, unban),
 		restore(writeRequest{"PATCH " + recording, `{"state": "published"}`}, unpublish),
 		restore(writeRequest{putCaptions.target, captions + "B\n"}, putCaptions),
@@ -96,7 +99,7 @@ func listWriteCases() []writeCase {
 }
 
 func (r writeRequest) send(ctx context.Context, g *gatewayFixture, className string) *httptest.ResponseRecorder {
-	fill := strings.NewReplacer("{name}", className, "{page}", "0", "{user}", "student").Replace
+	fill := strings.NewReplacer("{name}", className, "{course}", className, "{page}", "0", "{user}", "student").Replace
 	return g.sendRequest(ctx, "", fill(r.target), strings.NewReader(fill(r.body)))
 }
 
@@ -104,6 +107,8 @@ func (r writeRequest) send(ctx context.Context, g *gatewayFixture, className str
 func describeClass(ctx context.Context, g *gatewayFixture, name string) string {
 	record := mustSucceed(g.driver.LookupClass(ctx, name, 0))
 	description := fmt.Sprintf("%d %v %v %+v %+v", record.Route.ID, record.Ended, record.IsDeleted, record.Schedule, record.Recording)
+	list := mustSucceed(g.driver.RunCommand(ctx, directory.Command{Operation: directory.OperationList}))
+	description += fmt.Sprint(" ", list.CourseBans.HasBan(name, "student"))
 	for _, file := range []floor.FileID{floor.BoardFile, floor.PreparedQuizzesFile, floor.FirstAuditFile} {
 		data, _ := g.driver.ReadFile(ctx, record.Route, file)
 		description += fmt.Sprintf(" %q", data)
@@ -116,7 +121,8 @@ func describeClass(ctx context.Context, g *gatewayFixture, name string) string {
 // gives up. The result is false if the write has fewer proposals.
 func runInterruptedWrite(t *testing.T, first, second *gatewayFixture, test writeCase, step int, losesReply bool) bool {
 	name := fmt.Sprint("class-", first.address.Node, "-", step, "-", losesReply)
-	created := second.createClass(t, name, api.Schedule{ScheduledStart: time.Date(2999, 1, 1, 0, 0, 0, 0, time.UTC), IsRecorded: true})
+	created := second.createClass(t, name,
+		api.Schedule{ScheduledStart: time.Date(2999, 1, 1, 0, 0, 0, 0, time.UTC), IsRecorded: true, Course: name})
 	if strings.Contains(test.write.target, "/voices/") {
 		// No recorder has a voice, so only a repeated erasure passes the validation.
 		erased := directory.RecordingSettings{Revision: 1, ErasedUsers: []class.UserID{"student"}}
@@ -214,7 +220,7 @@ func TestNoHTTPWriteGivesAFutureClassItsCores(t *testing.T) {
 	g := startFloorFixture(t, 1).startGateway(t.Context())
 	for index, test := range listWriteCases() {
 		name := fmt.Sprint("class-", index)
-		g.createClass(t, name, api.Schedule{ScheduledStart: time.Now().Add(48 * time.Hour), IsRecorded: true})
+		g.createClass(t, name, api.Schedule{ScheduledStart: time.Now().Add(48 * time.Hour), IsRecorded: true, Course: name})
 		writeRequest{test.write.target, "invalid"}.send(t.Context(), g, name)
 		test.write.send(t.Context(), g, name)
 		if record := mustSucceed(g.driver.LookupClass(t.Context(), name, 0)); record.IsPlaced() {

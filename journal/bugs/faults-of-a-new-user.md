@@ -34,3 +34,21 @@
 | A reloaded tablet's main button took the class over | It returns to the tablet, and teaching there asks first | `two-devices.test.ts` |
 | A long title cut "Pending: waiting for the servers" | The title gives way | `two-devices.test.ts` |
 | An admin token in curly quotes broke the operator's tab | Quotes and spaces are removed, and any other wrong token gets the gateway's refusal | `operator.test.ts` |
+
+## Smaller faults
+
+`page-details.test.ts` tests each.
+
+| How it showed | Fix |
+|---|---|
+| A wide formula was cut, so two options looked equal | It shrinks to its box. The box scrolled already, but a phone shows no scroll bar |
+| An answered quiz could not be closed | It can, and returns with its result |
+| A microphone that was off stayed off in the next class | The choice holds its class's ID. A reload must not open it, and a camera that is off stays off |
+| A reload during an upload left blank pages | The next page deletes the reserved pages that were never shown and have no undo history |
+| A canceled lesson vanished | The list names it for a week, unless its name has been created again |
+| Ranking was gone after a reload | A student has the button whenever the newest quiz has a result and its card is not shown |
+| "Quizzes added" counted earlier ones | The page reads the list before the import |
+| An author who had left stayed "Invited…" | After 8 s the staff see "No answer. They may have left" |
+
+**The invitation is not refused.** Floor control learns of arrivals and departures up to 10 s late, so it would sometimes refuse a student who has just
+returned. An exact answer needs the cores to report that the invited student has connected.

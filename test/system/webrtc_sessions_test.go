@@ -47,16 +47,18 @@ func TestWHIPOutlivesAnOfferWithoutMediaAndItsGateway(t *testing.T) {
 	knownbug.ExpectFailure(t, "K58", err)
 }
 
-func TestNewerClientReplacesAStudentsWHEPSession(t *testing.T) {
+func TestStudentsClientAndWHEPSessionReplaceEachOther(t *testing.T) {
 	t.Parallel()
 	ctx, cluster, issueToken := startEmptyClass(t)
 	token := issueToken(auth.RoleStudent, "student")
 	oldest := requireValue(client.Join(ctx, cluster.GetGatewayURL(""), token, client.Options{}))
 	defer oldest.Close()
 	player, _ := startPlayer(t, cluster.GetGatewayURL("")+api.WHEPPath, token)
-	time.Sleep(2 * time.Second)
-	if requireValue(oldest.GetStatus()).Phase == client.PhaseEnded || player.getCount(`"reason":"replaced"`) > 0 {
-		t.Fatal("the WHEP session or the older client has been replaced")
+	waitUntil(t, "the player has replaced the older client", func() bool {
+		return requireValue(oldest.GetStatus()).Dismissal == client.DismissalReplaced
+	})
+	if player.getCount(`"reason":"replaced"`) > 0 {
+		t.Fatal("the WHEP session has been replaced by an older one")
 	}
 	defer requireValue(client.Join(ctx, cluster.GetGatewayURL(""), token, client.Options{})).Close()
 	player.waitForCount(t, `"reason":"replaced"`, 1)

@@ -59,6 +59,9 @@ func (d *Directory) GetLastList() (records []directory.ClassRecord, digest uint6
 	return d.running.Records, d.running.Digest
 }
 
+// GetLastCourseBans returns the bans that came with the newest result of ListClasses.
+func (d *Directory) GetLastCourseBans() directory.CourseBans { return d.running.CourseBans }
+
 // SetReadOnly keeps the lists of d from repairing the directory, which only a gateway may change.
 func (d *Directory) SetReadOnly() { d.isReadOnly = true }
 

@@ -112,6 +112,8 @@ type Command struct {
 	// Tombstones and ErasureCheck belong to the operations on the tombstones.
 	Tombstones   tombstone.Request `cbor:"831,keyasint,omitzero"`
 	ErasureCheck uint64            `cbor:"832,keyasint,omitempty"`
+	// CourseBan belongs to the operations on the course bans.
+	CourseBan CourseBan `cbor:"860,keyasint,omitzero"`
 	// TeacherRegion belongs to OperationCreate, and Fence also to the commands for which NeedsFence is true.
 	TeacherRegion string       `cbor:"270,keyasint,omitempty"`
 	Fence         *fence.Fence `cbor:"110,keyasint,omitzero"`
@@ -141,6 +143,8 @@ type Result struct {
 	LogEpoch   link.LogEpoch   `cbor:"831,keyasint,omitempty"`
 	// RepeatedDeletionCount, in the result of an OperationList, changes when a merge of tombstones has deleted a class.
 	RepeatedDeletionCount uint32 `cbor:"832,keyasint,omitempty"`
+	// CourseBans, like Records, answers an OperationList whose Digest has changed.
+	CourseBans CourseBans `cbor:"860,keyasint,omitempty"`
 	// Usage answers OperationUsage.
 	Usage Usage `cbor:"242,keyasint,omitzero"`
 	// Membership answers OperationMembership.

@@ -41,7 +41,7 @@ type Directory struct {
 	running []int
 	// runningByName holds the same indexes by the FoldClassName of their names.
 	runningByName map[string][]int
-	// digest is that of their records, or 0 if one has changed since it was computed.
+	// digest is that of their records and of courseBans, or 0 if one has changed since it was computed.
 	digest       uint64
 	writes       fence.History
 	sessionTime  time.Duration
@@ -53,6 +53,7 @@ type Directory struct {
 	clock          clockHistory
 	tombstones     tombstone.Set
 	tombstoneState tombstoneState
+	courseBans     CourseBans
 	// remnantIndex is in no snapshot.
 	remnantIndex uint64
 }
@@ -84,8 +85,8 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		d.applyFencedMembershipCommand(entryIndex, &command, conditions, &result)
 	case OperationPlace:
 		result.Records = d.placeClass(entryIndex, &command, conditions)
-	case OperationSetSchedule, OperationSetRecording:
-		d.applyRecordWrite(entryIndex, &command, conditions, &result)
+	case OperationSetSchedule, OperationSetRecording, OperationBanFromCourse, OperationUnbanFromCourse:
+		d.applyFencedWrite(entryIndex, &command, conditions, &result)
 	case OperationAddMilestones, OperationListUnsettled, OperationListEvents, OperationClaimDelivery:
 		d.applyEventCommand(entryIndex, &command, conditions, &result)
 	case OperationUsage:
@@ -108,7 +109,7 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		d.wakeClass(entryIndex, command.Route.ID, conditions)
 	case OperationList:
 		d.updateDormancy(entryIndex, conditions)
-		result.Records, result.Digest = d.listRunningClasses(command.Digest)
+		d.listRunningClasses(command.Digest, &result)
 		result.RepeatedDeletionCount = d.tombstoneState.RepeatedDeletionCount
 		result.Fence, result.SessionTime = fence.New(entryIndex, conditions), d.mergeSessionClock(entryIndex, &command, conditions)
 	case OperationListEnded:
@@ -135,16 +136,16 @@ func (d *Directory) lookupClass(name string, id class.ID) []ClassRecord {
 	return []ClassRecord{d.entries[index].Record}
 }
 
-func (d *Directory) listRunningClasses(knownDigest uint64) (records []ClassRecord, digest uint64) {
-	if d.digest != 0 && d.digest == knownDigest {
-		return nil, d.digest
+func (d *Directory) listRunningClasses(knownDigest uint64, result *Result) {
+	if d.digest == 0 || d.digest != knownDigest {
+		for _, index := range d.running {
+			result.Records = append(result.Records, d.entries[index].Record)
+		}
+		result.CourseBans = d.courseBans
+		sum := sha256.Sum256(replicated.Encode(&Result{Records: result.Records, CourseBans: result.CourseBans}))
+		d.digest = binary.BigEndian.Uint64(sum[:]) | 1
 	}
-	for _, index := range d.running {
-		records = append(records, d.entries[index].Record)
-	}
-	sum := sha256.Sum256(replicated.Encode(records))
-	d.digest = binary.BigEndian.Uint64(sum[:]) | 1
-	return records, d.digest
+	result.Digest = d.digest
 }
 
 func (d *Directory) startUndatedRetentions(entryIndex uint64, query *EndedQuery, conditions replicated.Conditions) {

@@ -11,7 +11,8 @@ import (
 
 // NeedsFence reports whether a late copy of c could revert a later write. Its proposer then gives it the zero Fence.
 func (c *Command) NeedsFence() bool {
-	return c.Operation == OperationSetSchedule || c.Operation == OperationSetRecording || len(c.listMembershipTargets()) > 0
+	fenced := []Operation{OperationSetSchedule, OperationSetRecording, OperationBanFromCourse, OperationUnbanFromCourse}
+	return slices.Contains(fenced, c.Operation) || len(c.listMembershipTargets()) > 0
 }
 
 // listMembershipTargets returns a target for each change of the membership that a later one can revert. The others are monotonic.

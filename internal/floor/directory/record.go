@@ -87,4 +87,10 @@ type Schedule struct {
 	MaxLayerCount uint8  `cbor:"310,keyasint,omitempty"`
 	Course        string `cbor:"311,keyasint,omitempty"`
 	ExternalID    string `cbor:"312,keyasint,omitempty"`
+
+	HasViewerCode    bool `cbor:"860,keyasint,omitempty"`
+	RefusesWHEP      bool `cbor:"861,keyasint,omitempty"`
+	RefusesDownloads bool `cbor:"862,keyasint,omitempty"`
+	// ViewerCodeKey is random. It is set together with HasViewerCode, and stays, so that every code that was shown can be resolved.
+	ViewerCodeKey string `cbor:"863,keyasint,omitempty"`
 }

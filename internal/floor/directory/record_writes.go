@@ -9,6 +9,14 @@ import (
 	"zuhra.academy/classroom/internal/floor/replicated"
 )
 
+func (d *Directory) applyFencedWrite(entryIndex uint64, command *Command, conditions replicated.Conditions, result *Result) {
+	if command.Operation == OperationBanFromCourse || command.Operation == OperationUnbanFromCourse {
+		d.applyCourseBanWrite(entryIndex, command, conditions, result)
+	} else {
+		d.applyRecordWrite(entryIndex, command, conditions, result)
+	}
+}
+
 // applyRecordWrite decides an OperationSetSchedule or OperationSetRecording. The result has the class's newest record, unless the
 // write is undecided. Entries before disk format 9 have no fence.
 func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, conditions replicated.Conditions, result *Result) {
@@ -41,7 +49,17 @@ func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, condit
 		d.digest = 0
 		return 0
 	}
-	target := fence.HashTarget(fmt.Sprint(command.Operation, "/", command.Route.ID))
+	d.decideWrite(entryIndex, command, conditions, result, fence.HashTarget(fmt.Sprint(command.Operation, "/", command.Route.ID)), execute)
+	if result.Fence == nil && !result.IsOutcomeUnknown {
+		result.Records = []ClassRecord{*record}
+	}
+}
+
+// decideWrite calls execute for at most one copy of a fenced command, and sets the fields of result that say what became of it.
+func (d *Directory) decideWrite(
+	entryIndex uint64, command *Command, conditions replicated.Conditions, result *Result, target fence.Target,
+	execute func() class.Refusal,
+) {
 	switch write := (fence.Write{Token: command.Token, Fence: command.Fence, Target: target}); {
 	case command.Fence == nil:
 		execute()
@@ -56,8 +74,5 @@ func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, condit
 		if !result.IsConflict && decision.Target == 0 {
 			result.Fence = fence.New(entryIndex, conditions)
 		}
-	}
-	if result.Fence == nil && !result.IsOutcomeUnknown {
-		result.Records = []ClassRecord{*record}
 	}
 }

@@ -14,6 +14,7 @@ import (
 type snapshot struct {
 	Tombstones     []*tombstone.Tombstone `cbor:"830,keyasint,omitempty"`
 	TombstoneState tombstoneState         `cbor:"831,keyasint,omitzero"`
+	CourseBans     CourseBans             `cbor:"860,keyasint,omitempty"`
 	Clock          clockHistory           `cbor:"730,keyasint,omitzero"`
 	Events         eventLog               `cbor:"311,keyasint,omitzero"`
 	Roster         membership.Roster      `cbor:"240,keyasint,omitzero"`
@@ -31,7 +32,7 @@ func (d *Directory) GetChangedIndex() uint64 { return d.version.ChangedIndex }
 func (d *Directory) EncodeSnapshot() []byte {
 	return replicated.Encode(&snapshot{Entries: d.entries, Writes: d.writes, SessionTime: d.sessionTime, LogEpoch: d.logEpoch,
 		Roster: d.roster, Events: d.events, Clock: d.clock, SessionClock: d.sessionClock,
-		Tombstones: d.tombstones.ListAfter(0), TombstoneState: d.tombstoneState})
+		Tombstones: d.tombstones.ListAfter(0), TombstoneState: d.tombstoneState, CourseBans: d.courseBans})
 }
 
 // Restore returns the directory whose EncodeSnapshot gave data after the entry at index.
@@ -45,7 +46,7 @@ func Restore(index uint64, data []byte) (*Directory, error) {
 	d.version, d.roster, d.events = replicated.NewRestoredVersion(index), stored.Roster, stored.Events
 	d.clock, d.sessionClock = stored.Clock, stored.SessionClock
 	d.tombstones.Add(stored.Tombstones...)
-	d.tombstoneState = stored.TombstoneState
+	d.tombstoneState, d.courseBans = stored.TombstoneState, stored.CourseBans
 	for _, entry := range stored.Entries {
 		d.addEntry(entry)
 	}

@@ -58,6 +58,7 @@ func (d *Directory) applyTombstoneCommand(entryIndex uint64, command *Command, c
 	switch command.Operation {
 	case OperationAddTombstones:
 		d.version.AdmitEntry(entryIndex)
+		d.eraseFromCourseBans(entryIndex, request.Added)
 		for _, t := range request.Added {
 			if t != nil {
 				d.applyRemovals(d.addErasure(*t, conditions), conditions)
@@ -67,6 +68,7 @@ func (d *Directory) applyTombstoneCommand(entryIndex uint64, command *Command, c
 		if added := d.tombstones.Add(request.Added...); len(added) > 0 {
 			d.version.AdmitEntry(entryIndex)
 			d.applyRemovals(added, conditions)
+			d.eraseFromCourseBans(entryIndex, added)
 		}
 		if request.IsComplete && command.Route.LogEpoch == d.logEpoch {
 			d.version.AdmitEntry(entryIndex)

@@ -82,18 +82,22 @@ func (s *Service) NewExclusionHandler(kind class.RequestKind) httpapi.Handler {
 		if err != nil {
 			return nil, err
 		}
-		err = s.store.Directory.SubmitRequest(ctx, running.GetRoute(), class.Request{Kind: kind, User: user})
-		if errors.Is(err, store.ErrRefused) {
-			return nil, httpapi.NewError(http.StatusConflict, api.CodeRefused,
-				"class %q has ended, or already excludes %d students", running.Name,
-				class.MaxExclusionCount)
-		} else if err != nil {
-			return nil, httpapi.NewUnavailableError(err)
-		}
-		// A class without cores gets its stamps before anybody can attend.
-		if running.IsPlaced() {
-			s.waitForStamps(ctx, running)
-		}
-		return struct{}{}, nil
+		return struct{}{}, s.submitExclusion(ctx, running, class.Request{Kind: kind, User: user})
 	}
+}
+
+// submitExclusion commits a removal, a ban or an unban, and returns once nodes enforce it.
+func (s *Service) submitExclusion(ctx context.Context, running api.Class, request class.Request) error {
+	err := s.store.Directory.SubmitRequest(ctx, running.GetRoute(), request)
+	if errors.Is(err, store.ErrRefused) {
+		return httpapi.NewError(http.StatusConflict, api.CodeRefused, "class %q has ended, or already excludes %d students", running.Name,
+			class.MaxExclusionCount)
+	} else if err != nil {
+		return httpapi.NewUnavailableError(err)
+	}
+	// A class without cores gets its stamps before anybody can attend.
+	if running.IsPlaced() {
+		s.waitForStamps(ctx, running)
+	}
+	return nil
 }

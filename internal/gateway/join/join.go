@@ -25,6 +25,15 @@ func (s *Service) FindClass(ctx context.Context, name string) (api.Class, error)
 	return s.timetable.EnsurePlaced(ctx, running)
 }
 
+// CheckViewer returns a 403 error if the person of claims may not watch running over WHEP.
+func (s *Service) CheckViewer(claims *auth.Claims, running *api.Class) error {
+	if err := s.store.CheckCourseBan(claims, running.Course); err != nil || claims.Role != auth.RoleStudent || !running.RefusesWHEP {
+		return err
+	}
+	return httpapi.NewError(http.StatusForbidden, api.CodeWHEPRefused, "class %q has refuses_whep; open its link in a current browser",
+		running.Name)
+}
+
 // NumberSession returns the number of a session that needs no ticket.
 func (s *Service) NumberSession() uint64 { return s.SessionClock.takeSession(s.fleet.Self.ID) }
 
@@ -49,6 +58,9 @@ func (s *Service) JoinClass(ctx context.Context, request api.Request) (*api.Repl
 	}
 	reply.RejoinProof = s.tokens.Tickets.GetProofKey().ProveJoin(request.Token, reply.Class.ID)
 	reply.TURNURLs = s.fleet.SelectTURNURLs(cmp.Or(request.Region, s.fleet.Self.Region))
+	if reply.Class.HasViewerCode {
+		reply.ViewerCode = reply.Class.ViewerCodeKey.ComputeCode(claims.Role, claims.User)
+	}
 	urls := s.fleet.ListPublicURLs()
 	reply.GatewayURLs = urls[:min(len(urls), maxReplyGatewayCount)]
 	// A student needs it only to rewind.
@@ -94,7 +106,7 @@ func (s *Service) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		claims.Role = auth.RoleTablet
 	}
 	joined, err := s.FindClass(ctx, claims.Class)
-	if err := cmp.Or(err, httpapi.CheckCourse(&claims, joined)); err != nil {
+	if err := cmp.Or(err, httpapi.CheckCourse(&claims, joined), s.store.CheckCourseBan(&claims, joined.Course)); err != nil {
 		return nil, err
 	}
 	if claims.Role != auth.RoleStudent {

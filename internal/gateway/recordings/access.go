@@ -45,6 +45,10 @@ func (s *Service) authorizeReplay(ctx context.Context, request *http.Request) (*
 	if record.Recording.IsUnpublished {
 		return nil, httpapi.NewError(http.StatusForbidden, api.CodeForbidden, "the recording of class %q is unpublished", record.Name)
 	}
+	student := &auth.Claims{Role: auth.RoleStudent, User: httpapi.GetActor(ctx).User}
+	if err := s.store.CheckCourseBan(student, record.Schedule.Course); err != nil {
+		return nil, err
+	}
 	bans, err := readcache.Load(ctx, s.store.Reads, s.store.GetCacheKey(record, "bans"), store.BoardReadTimeout,
 		func(ctx context.Context) (result readcache.Result[class.Exclusions], err error) {
 			state, err := httpapi.RunLimited(ctx, s.store.BoardReads, 1,
@@ -58,8 +62,8 @@ func (s *Service) authorizeReplay(ctx context.Context, request *http.Request) (*
 			}
 			return result, nil
 		})
-	if user := httpapi.GetActor(ctx).User; bans[user].IsBan {
-		return nil, httpapi.NewError(http.StatusForbidden, api.CodeBanned, "student %q is banned from class %q", user, record.Name)
+	if bans[student.User].IsBan {
+		return nil, httpapi.NewError(http.StatusForbidden, api.CodeBanned, "student %q is banned from class %q", student.User, record.Name)
 	}
 	return &record, err
 }

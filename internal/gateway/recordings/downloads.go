@@ -53,6 +53,9 @@ func (s *Service) NewDownloadHandler() httpapi.Handler {
 		} else if err != nil {
 			return nil, err
 		}
+		if query.Has("student") && record.Schedule.RefusesDownloads {
+			return api.DownloadStatus{}, nil
+		}
 		settings := &record.Recording
 		hasErasedName := int(nameCount) != countErasedNames(settings)
 		if !query.Has("erased_name_count") {

@@ -55,7 +55,12 @@ func (s *Service) GetManifest(ctx context.Context, request *http.Request) (any, 
 		Course: record.Schedule.Course, Start: store.ConvertRecord(*record).GetPlannedStart(),
 		ErasedVoiceCount: len(record.Recording.ErasedUsers), ErasedNameCount: countErasedNames(&record.Recording),
 	}
-	if claims := httpapi.GetClaims(ctx); claims.Role == auth.RoleStudent && claims.SessionClass == 0 {
+	claims := httpapi.GetClaims(ctx)
+	manifest.RefusesDownload = claims.Role == auth.RoleStudent && record.Schedule.RefusesDownloads
+	if record.Schedule.HasViewerCode {
+		manifest.ViewerCode = api.ViewerCodeKey(record.Schedule.ViewerCodeKey).ComputeCode(claims.Role, claims.User)
+	}
+	if claims.Role == auth.RoleStudent && claims.SessionClass == 0 {
 		manifest.SessionToken, err = s.tokens.IssueSessionToken(claims, record.Route.ID)
 	}
 	if err == nil {

@@ -59,6 +59,9 @@ func (s *Service) loadNotes(ctx context.Context, request *http.Request) (*classN
 		return nil, httpapi.NewError(http.StatusNotFound, api.CodeNotFound,
 			"class %q with ID %d has been deleted", record.Name, record.Route.ID)
 	}
+	if err := s.store.CheckCourseBan(new(httpapi.GetClaims(ctx)), record.Schedule.Course); err != nil {
+		return nil, err
+	}
 	notes, err := readcache.Load(ctx, s.store.Reads, s.store.GetCacheKey(record, "board"), store.BoardReadTimeout,
 		func(ctx context.Context) (readcache.Result[*classNotes], error) { return s.readNotes(ctx, record) })
 	if actor := httpapi.GetActor(ctx); err == nil && actor.Role == string(auth.RoleStudent) && notes.state.Exclusions[actor.User].IsBan {

@@ -47,7 +47,10 @@ func ConvertRecord(record directory.ClassRecord) api.Class {
 		Title: record.Schedule.Title, AwayTimeoutSeconds: record.Schedule.AwayTimeoutSeconds,
 		ExpectedViewerCount: record.Schedule.ExpectedViewerCount, Course: record.Schedule.Course, ExternalID: record.Schedule.ExternalID,
 		StartTimeoutSeconds: record.Schedule.StartTimeoutSeconds, IsRecorded: record.Schedule.IsRecorded,
+		HasViewerCode: record.Schedule.HasViewerCode, RefusesWHEP: record.Schedule.RefusesWHEP,
+		RefusesDownloads: record.Schedule.RefusesDownloads,
 	}
+	converted.ViewerCodeKey = api.ViewerCodeKey(record.Schedule.ViewerCodeKey)
 	converted.CreatedUnixSeconds, converted.HasStarted = record.CreatedUnixSeconds, record.Milestones&directory.MilestoneStarted != 0
 	converted.IsDormant, converted.SourceID = record.IsDormant, record.Succession.SourceID
 	converted.Succession = api.Succession{

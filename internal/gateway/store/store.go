@@ -32,6 +32,8 @@ type Config struct {
 	ReadUsage func(ctx context.Context, id class.ID) (directory.Usage, error)
 	// GetConfirmedEpoch, if set, returns the last log epoch that a shard has confirmed.
 	GetConfirmedEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
+	// GetCourseBans, if set, returns the bans that came with the last result of Directory.ListClasses.
+	GetCourseBans func() directory.CourseBans
 	// LedgerDirectory is as in erasure.Config.
 	LedgerDirectory string
 	Logger          *slog.Logger
@@ -57,6 +59,9 @@ type Store struct {
 // New returns a store. It knows no running class until Run is called.
 func New(storeConfig Config, nodes *fleet.Fleet) *Store {
 	storeConfig.Logger = cmp.Or(storeConfig.Logger, slog.Default())
+	if storeConfig.GetCourseBans == nil {
+		storeConfig.GetCourseBans = func() directory.CourseBans { return nil }
+	}
 	s := &Store{
 		Config: storeConfig, Classes: newClassCache(storeConfig.Directory), Reads: readcache.New(maxReadCacheSize),
 		BoardReads: semaphore.NewWeighted(maxBoardReadCount), fleet: nodes,

@@ -24,6 +24,8 @@ const (
 	courseLifetime = 2 * time.Second
 	// maxEarlierLessonCount bounds api.Course.Earlier. It holds three years of daily lessons.
 	maxEarlierLessonCount = 1000
+	// canceledLessonLifetime is how long after its start a lesson stays in api.Course.Canceled.
+	canceledLessonLifetime = 7 * 24 * time.Hour
 )
 
 // SelectJoinedClass sets claims.Class to the class that a token of a course joins: the one named requestedName, or else the current one.
@@ -107,6 +109,23 @@ func (s *Service) ReadCurrentLesson(ctx context.Context, name string, teacher cl
 	return course
 }
 
+// addEndedLesson adds record to the list of course in which it belongs, if any. A canceled lesson is left out if it has been
+// created again under its name, because it has then only moved.
+func (s *Service) addEndedLesson(course *api.Course, record *directory.ClassRecord) {
+	lesson := newLesson(store.ConvertRecord(*record))
+	hasName := func(other api.Lesson) bool { return other.Name == lesson.Name }
+	switch {
+	case record.IsDeleted || record.IsPlaceholder():
+	case !store.HasEndedWithoutStart(record):
+		lesson.Recording = store.GetRecordingState(record)
+		course.Earlier = append(course.Earlier, lesson)
+	case record.Schedule.StartUnixSeconds != 0 && s.store.Clock.GetTime().Sub(lesson.Start) < canceledLessonLifetime &&
+		s.store.Classes.GetSnapshot().Classes[lesson.Name].ID == 0 &&
+		!slices.ContainsFunc(course.Earlier, hasName) && !slices.ContainsFunc(course.Canceled, hasName):
+		course.Canceled = append(course.Canceled, lesson)
+	}
+}
+
 // ReadCourse lists the running classes also without floor control, so that their people can still join.
 func (s *Service) ReadCourse(ctx context.Context, name string, teacher class.UserID) api.Course {
 	course, endedIDs := s.ReadCurrentLesson(ctx, name, teacher), map[class.ID]bool{}
@@ -118,12 +137,9 @@ func (s *Service) ReadCourse(ctx context.Context, name string, teacher class.Use
 			break
 		}
 		endedIDs[record.Route.ID] = true
-		if !record.IsDeleted && !store.HasEndedWithoutStart(&record) && !record.IsPlaceholder() {
-			lesson := newLesson(store.ConvertRecord(record))
-			lesson.Recording = store.GetRecordingState(&record)
-			course.Earlier = append(course.Earlier, lesson)
-		}
+		s.addEndedLesson(&course, &record)
 	}
+	slices.SortStableFunc(course.Canceled, func(a, b api.Lesson) int { return a.Start.Compare(b.Start) })
 	slices.SortStableFunc(course.Earlier, func(a, b api.Lesson) int { return b.Start.Compare(a.Start) })
 	if course.Current != nil && endedIDs[course.Current.ID] {
 		// The cache of running classes is behind. The course has no current lesson if this refresh fails too.

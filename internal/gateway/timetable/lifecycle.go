@@ -86,6 +86,9 @@ func (s *Service) GetClassInfo(ctx context.Context, request *http.Request) (any,
 	if info.Teacher != nil && httpapi.GetActor(ctx).Role == string(auth.RoleStudent) {
 		info.Teacher = &api.Teacher{Name: info.Teacher.Name}
 	}
+	if claims := httpapi.GetClaims(ctx); info.HasViewerCode {
+		info.ViewerCode = info.ViewerCodeKey.ComputeCode(claims.Role, claims.User)
+	}
 	return info, err
 }
 
@@ -97,7 +100,7 @@ func (s *Service) readClassInfo(ctx context.Context, described api.Class, hasEnd
 // ReadClassInfoWithReport also returns the shard's report, which is zero unless the class runs and its shard has answered.
 func (s *Service) ReadClassInfoWithReport(ctx context.Context, described api.Class, hasEnded bool) (api.ClassInfo, floor.LifecycleReport) {
 	info := api.ClassInfo{Name: described.Name, ID: described.ID, Schedule: described.Schedule, State: api.StateEnded}
-	info.AwayTimeoutSeconds = uint32(described.GetAwayTimeout().Seconds())
+	info.AwayTimeoutSeconds, info.ViewerCodeKey = uint32(described.GetAwayTimeout().Seconds()), described.ViewerCodeKey
 	if hasEnded {
 		return info, floor.LifecycleReport{}
 	}

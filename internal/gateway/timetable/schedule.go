@@ -1,6 +1,7 @@
 package timetable
 
 import (
+	"crypto/rand"
 	"net/http"
 	"strings"
 	"unicode"
@@ -21,6 +22,10 @@ func parseSchedule(schedule api.Schedule) (directory.Schedule, error) {
 		Title: strings.TrimSpace(schedule.Title), AwayTimeoutSeconds: schedule.AwayTimeoutSeconds,
 		ExpectedViewerCount: schedule.ExpectedViewerCount, Course: schedule.Course, ExternalID: schedule.ExternalID,
 		StartTimeoutSeconds: schedule.StartTimeoutSeconds, IsRecorded: schedule.IsRecorded,
+		HasViewerCode: schedule.HasViewerCode, RefusesWHEP: schedule.RefusesWHEP, RefusesDownloads: schedule.RefusesDownloads,
+	}
+	if parsed.HasViewerCode {
+		parsed.ViewerCodeKey = rand.Text()
 	}
 	for field, text := range map[string]string{"title": parsed.Title, "external_id": parsed.ExternalID} {
 		if len(text) > maxTitleSize || strings.ContainsFunc(text, unicode.IsControl) {

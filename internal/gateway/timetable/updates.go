@@ -2,6 +2,7 @@ package timetable
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -157,6 +158,7 @@ func (s *Service) preparePatch(
 		return directory.Schedule{}, err
 	}
 	schedule, err := parseSchedule(patched)
+	schedule.ViewerCodeKey = cmp.Or(record.Schedule.ViewerCodeKey, schedule.ViewerCodeKey)
 	if err == nil && !record.Schedule.IsRecorded {
 		err = s.checkRecorders(patched)
 	}

@@ -32,6 +32,8 @@ export interface ClassInfo {
   isRecorded: boolean;
   /** Set while no recorder is recording a running class that has `isRecorded`. */
   isRecordingInterrupted: boolean;
+  /** As `Session.viewerCode`, for a page that watches over WHEP. */
+  viewerCode: string | undefined;
 }
 
 /** Each timeout exceeds the gateway's own for that request. */
@@ -107,6 +109,7 @@ export async function fetchClassInfo(options: ClassOptions): Promise<ClassInfo> 
     teacher: reply.teacher,
     isRecorded: Boolean(reply.is_recorded && !reply.is_recording_deleted),
     isRecordingInterrupted: reply.is_recording_interrupted ?? false,
+    viewerCode: reply.viewer_code,
   };
 }
 

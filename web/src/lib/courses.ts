@@ -33,6 +33,8 @@ export interface Course {
   upcoming: Lesson[];
   /** The latest is first. */
   earlier: Lesson[];
+  /** The lessons that have ended without a start, the earliest first, until a week after their time. */
+  canceled: Lesson[];
   /** Set if `earlier` lacks lessons. */
   isIncomplete: boolean;
   /** Set if a teacher's own lesson can be another than `current`, because floor control does not answer. */
@@ -46,6 +48,7 @@ interface CourseReply {
   other_live?: LessonReply;
   upcoming: LessonReply[];
   earlier: LessonReply[];
+  canceled?: LessonReply[];
   is_incomplete?: boolean;
   is_uncertain?: boolean;
   provisional?: boolean;
@@ -90,6 +93,7 @@ export async function fetchCourse(options: CourseOptions): Promise<Course> {
     current: reply.current && convertLesson(reply.current),
     upcoming: reply.upcoming.map(convertLesson),
     earlier: reply.earlier.map(convertLesson),
+    canceled: (reply.canceled ?? []).map(convertLesson),
     isIncomplete: reply.is_incomplete ?? false,
     isUncertain: reply.is_uncertain ?? false,
   };

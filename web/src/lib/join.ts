@@ -21,6 +21,7 @@ interface Reply {
   ticket: string;
   ice_password: string;
   session_token?: string;
+  viewer_code?: string;
   rejoin_proof?: string;
   request_key?: string;
   provisional?: boolean;
@@ -40,6 +41,7 @@ export interface Admission {
   /** For HTTP requests about the class. */
   token: string;
   replayToken?: string | undefined;
+  viewerCode?: string | undefined;
   rejoinProof?: string | undefined;
   credentials: Credentials;
   endpoints: Map<number, Endpoint>;
@@ -207,6 +209,7 @@ export async function requestAdmission(
     isRecorded: reply.class.is_recorded ?? false,
     token: isStudent ? token : (reply.session_token ?? token),
     replayToken: isStudent ? reply.session_token : undefined,
+    viewerCode: reply.viewer_code,
     rejoinProof: reply.rejoin_proof,
     credentials: { ticket: reply.ticket, password: reply.ice_password },
     endpoints: new Map([...relays, ...reply.cores].map((endpoint) => [endpoint.node, endpoint])),

@@ -82,6 +82,8 @@ export class Session {
   readonly classId: number;
   /** A page must show this to everyone, and repeat it before a student's microphone opens. */
   readonly isRecorded: boolean;
+  /** Set for a student of a class with a viewer code. A page must show it over the board and the teacher's video. */
+  readonly viewerCode: string | undefined;
   /** Changes when a restore rolls the class back, after which its event indexes are used again. */
   readonly logEpoch: number;
   /** The gateway that admitted the session. */
@@ -116,6 +118,7 @@ export class Session {
     this.className = admission.className;
     this.classId = config.classId;
     this.isRecorded = admission.isRecorded;
+    this.viewerCode = admission.viewerCode;
     this.logEpoch = config.logEpoch;
     this.gatewayUrl = admission.gatewayUrl;
     const gateways = {

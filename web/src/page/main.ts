@@ -42,6 +42,7 @@ import { type RoleControls, Room } from "./room/room";
 import { StudentControls } from "./room/student";
 import { TabletControls } from "./room/tablet";
 import { TeacherControls } from "./room/teacher";
+import { showViewerCode } from "./room/viewer-code";
 import { startWatching } from "./room/watcher";
 import { getDownloadsKey, loadValue } from "./storage";
 import { guardActivation } from "./ui/activation";
@@ -128,6 +129,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     leave: confirmAndLeave,
     leaveForParent,
   });
+  showViewerCode(room.element, () => session.viewerCode);
   const storage = new ClassStorage(session);
   const controls = startRole(link, session, room, devices, storage);
   if (session.isRecorded && link.role !== "student") void pollRecordingState(link, room);
@@ -258,7 +260,7 @@ async function openLink(link: Link, isJoined = false): Promise<void> {
   const [preview, resolution] = [canJoin ? loadPreview(link) : undefined, resolveLink(link, hasDownload)];
   void addFallbackGateways(link, preview && resolution);
   const showLobby = (info?: ClassInfo) => {
-    const devices = createCaptureDevices(link.role);
+    const devices = createCaptureDevices(link.role, info?.id);
     const actions: LobbyActions = {
       enterClass: (lobby) => (canJoin ? enterClass(lobby, devices) : startWatching(lobby)),
       showEndedClass: (ended) => showEndedClass(link, ended),

@@ -9,6 +9,8 @@ export const DOWNLOAD_CACHE_PREFIX = "recording/";
 export interface DeviceChoice {
   deviceId?: string | undefined;
   isOff?: boolean;
+  /** The class in which `isOff` was chosen. */
+  classId?: number | undefined;
 }
 
 /** What this device has played of a recording: the seconds in all, and the class time at which it stopped. */

@@ -62,6 +62,7 @@ export async function downloadFiles(source: RecordingSource, signal: AbortSignal
   });
   while (!signal.aborted && source.timeline.manifest.is_final) {
     const { timeline } = source;
+    if (timeline.manifest.refuses_download) throw new ReplayError(getReplayString("download.refused"));
     try {
       return await storeFiles(source, timeline, signal, showShare);
     } catch (error) {
@@ -119,7 +120,8 @@ export function createDownloadButton(player: Player, showError: (text: string) =
   let shownTimeline: Timeline | undefined;
   player.observers.push(() => {
     if (shownTimeline === source.timeline || !source.download.isAvailable) return;
-    [shownTimeline, button.hidden] = [source.timeline, !source.timeline.manifest.is_final];
+    shownTimeline = source.timeline;
+    button.hidden = !shownTimeline.manifest.is_final || shownTimeline.manifest.refuses_download === true;
     void showState();
   });
   addEventListener("storage", () => void showState());

@@ -4,6 +4,7 @@ import { fetchCourse } from "../lib/courses";
 import { JoinError } from "../lib/join";
 import { getLinkFragment, type Link } from "../page/link";
 import type { showMessage } from "../page/lobby/lobby";
+import { showViewerCode } from "../page/room/viewer-code";
 import { createButton, createElement, createIconButton, showScreen } from "../page/ui/dom";
 import { Notices } from "../page/ui/notices";
 import { formatTime, getString } from "../page/ui/strings";
@@ -45,20 +46,15 @@ function showPlayer(source: RecordingSource, notice: string | undefined): void {
   );
   const hint = createElement("p", { class: "replay-hint" }, getReplayString("strokeHint"));
   const content = createElement("div", { class: "content" }, player.scene.boardArea.element);
-  showScreen(
-    createElement(
-      "div",
-      { id: "replay", class: "room student" },
-      createElement("header", { class: "bar" }, title, createElement("div", { class: "facts" }, date), leaveButton),
-      createElement(
-        "main",
-        { tabindex: "0" },
-        content,
-        createElement("div", { class: "side" }, player.scene.side, hint),
-      ),
-      createElement("footer", {}, notices.element, controls.element),
-    ),
+  const screen = createElement(
+    "div",
+    { id: "replay", class: "room student" },
+    createElement("header", { class: "bar" }, title, createElement("div", { class: "facts" }, date), leaveButton),
+    createElement("main", { tabindex: "0" }, content, createElement("div", { class: "side" }, player.scene.side, hint)),
+    createElement("footer", {}, notices.element, controls.element),
   );
+  showScreen(screen);
+  showViewerCode(screen, () => source.timeline.manifest.viewer_code);
   title.focus();
   // A reload then returns to this recording, and Back to the screen that has opened it.
   const { name, id } = source.timeline.manifest;

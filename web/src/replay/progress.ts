@@ -34,6 +34,8 @@ export class Progress {
   readonly #handleVisibilityChange = () => void this.#reportSeconds();
   #stored: ReplayProgress;
   #countedSeconds = 0;
+  /** Whether a report has been sent, with or without success. */
+  #hasReported = false;
   /** The position at the last write. It is undefined for a rewind, whose position is not remembered. */
   #storedPosition: number | undefined;
 
@@ -44,10 +46,10 @@ export class Progress {
     const device = Math.floor(Math.random() * DEVICE_COUNT);
     this.#stored = loadValue(this.#key) ?? { device, seconds: 0, reportedSeconds: 0, logEpoch: 0, timeUs: 0 };
     this.#timers = [
-      setInterval(() => this.#storeProgress(), STORE_INTERVAL_MS),
+      // The first report is early, because only a student in the attendance can be found by a viewer code. An earlier page may
+      // also have played without a network.
+      setInterval(() => (this.#hasReported ? this.#storeProgress() : void this.#reportSeconds()), STORE_INTERVAL_MS),
       setInterval(() => void this.#reportSeconds(), REPORT_INTERVAL_MS),
-      // An earlier page may have played without a network.
-      setTimeout(() => void this.#reportSeconds(), STORE_INTERVAL_MS),
     ];
     document.addEventListener("visibilitychange", this.#handleVisibilityChange);
   }
@@ -92,6 +94,7 @@ export class Progress {
     this.#storeProgress();
     const [{ source }, seconds] = [this.#player, Math.floor(this.#stored.seconds)];
     if (source.link.role !== "student" || seconds <= this.#stored.reportedSeconds) return;
+    this.#hasReported = true;
     await source.sendRequest("/views", createReport(this.#stored)).then(
       () => this.#updateRecord(() => ({ reportedSeconds: seconds })),
       () => {},

@@ -17,6 +17,8 @@ export interface Manifest {
   erased_name_count?: number;
   has_captions: boolean;
   session_token?: string | undefined;
+  viewer_code?: string;
+  refuses_download?: boolean;
   is_final: boolean;
   ranges: { log_epoch: number; first: number; count: number; has_screen: boolean }[];
   chapters: { start_seconds: number; page?: number; quiz?: string }[];

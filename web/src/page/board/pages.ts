@@ -44,6 +44,8 @@ export class BoardPages {
   #filledEnd = 0;
   /** The page after the last one that an unanswered upload may have filled. */
   #unconfirmedEnd = 0;
+  /** The record "unfilledPages" of an earlier page, until it has been acted on. */
+  #inheritedPages: [start: number, end: number] | undefined;
   #hasShownSlide = false;
   #hasStarted = false;
   #needsStart = false;
@@ -63,6 +65,7 @@ export class BoardPages {
     this.#isTablet = this.#hasTakenOver = session.role === "tablet";
     this.#storage = storage;
     this.#shownPages = storage.loadRecord("shownPages") ?? [];
+    this.#inheritedPages = storage.loadRecord("unfilledPages");
     this.#changes = changes;
     setLabel(this.#numberInput, getString("board.goTo"));
     this.#numberInput.onkeydown = ({ key }) => {
@@ -117,6 +120,10 @@ export class BoardPages {
       this.#render();
     }
     if (event.type === "status" && this.hasBoard && this.#isBrowsing() && !this.#hasRestoredPage) this.#restorePage();
+    if (event.type === "status" && this.#inheritedPages !== undefined && this.isPageCountKnown()) {
+      void this.#deleteInheritedPages(this.#inheritedPages);
+      this.#inheritedPages = undefined;
+    }
     if (event.type === "snapshot") this.#visitedPages = undefined;
     if (event.type !== "board") return;
     this.#visitedPages?.add(event.page);
@@ -204,16 +211,46 @@ export class BoardPages {
     this.#visitedPages = new Set();
     this.#reservedStart = first;
     this.#reservedEnd = first + count;
+    this.#storeUnfilledPages();
     return first;
   }
 
   /** Reserves a page in place of a reserved one that another device has created. */
   extendReservation(): void {
     this.#reservedEnd++;
+    this.#storeUnfilledPages();
   }
 
   recordFilledPage(page: number): void {
     this.#filledEnd = Math.max(this.#filledEnd, page + 1);
+    this.#storeUnfilledPages();
+  }
+
+  #storeUnfilledPages(): void {
+    const start = Math.max(this.#reservedStart, this.#filledEnd);
+    this.#storage.storeRecord("unfilledPages", start < this.#reservedEnd ? [start, this.#reservedEnd] : undefined);
+  }
+
+  /**
+   * Deletes the pages that this browser's earlier page had reserved for an upload, if a new page behind them has created them.
+   * It spares those that the class was shown, or on which any device has written.
+   */
+  async #deleteInheritedPages([start, end]: [number, number]): Promise<void> {
+    this.#storeUnfilledPages();
+    if (this.#pageCount <= end) return;
+    const pages = this.#listPages().filter((page) => page >= start && page < end);
+    const histories = await Promise.all(pages.map((page) => this.#session.readUndoHistory(page)));
+    // The next status repeats this for the pages that have not loaded yet.
+    if (histories.includes(undefined)) this.#inheritedPages = [start, end];
+    for (const [index, page] of pages.entries()) {
+      if (
+        histories[index]?.length === 0 &&
+        page !== this.page &&
+        page !== this.shownPage &&
+        !this.#shownPages.includes(page)
+      )
+        this.#changes.queue.addOperation({ kind: "deletePage", page });
+    }
   }
 
   /** Keeps `page` from being taken for a new one, because it may hold a slide that the class must not see yet. */
@@ -241,6 +278,7 @@ export class BoardPages {
 
   releasePages(): void {
     this.#reservedEnd = 0;
+    this.#storeUnfilledPages();
     this.#render();
   }
 

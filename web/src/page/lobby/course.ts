@@ -12,7 +12,7 @@ function createAction(label: StringKey, parameters: Record<string, string | numb
 }
 
 function createSection(
-  name: "current" | "upcoming" | "overdue" | "earlier",
+  name: "current" | "upcoming" | "overdue" | "canceled" | "earlier",
   lessons: Lesson[],
   createActions: (lesson: Lesson) => HTMLElement[],
 ): HTMLElement[] {
@@ -30,7 +30,10 @@ function createSection(
   return [heading, createElement("ul", { id: `${name}-lessons`, class: "class-list" }, ...rows)];
 }
 
-function createSections({ current, upcoming, earlier, isUncertain }: Course, isStudent: boolean): HTMLElement[] {
+function createSections(
+  { current, upcoming, canceled, earlier, isUncertain }: Course,
+  isStudent: boolean,
+): HTMLElement[] {
   const createEntry = ({ className }: Lesson) => [createAction("course.open", { class: className })];
   const createReview = ({ className, classId, recording }: Lesson) => {
     const isPlayable = recording === "published" || (recording === "unpublished" && !isStudent);
@@ -43,6 +46,7 @@ function createSections({ current, upcoming, earlier, isUncertain }: Course, isS
   const laterLessons = createSection("upcoming", future.slice(nextLesson.length), createEntry);
   return [
     ...createSection("current", current ? [current] : nextLesson, createEntry),
+    ...createSection("canceled", canceled, () => []),
     ...createSection("overdue", overdue, createEntry),
     ...createSection("earlier", earlier, createReview),
     ...laterLessons,

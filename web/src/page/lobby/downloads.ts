@@ -27,7 +27,8 @@ function describeFailure(error: unknown, { role }: Link): string {
   if (hasErrorCode(error, "refused"))
     return getString(role === "student" ? "download.noNotes" : "download.shownUnknown");
   // A student's link that has led to the class is forbidden only by a ban.
-  if (role === "student" && hasErrorCode(error, "forbidden")) return getString("ended.banned");
+  if (role === "student" && ["forbidden", "banned"].some((code) => hasErrorCode(error, code)))
+    return getString("ended.banned");
   return hasErrorCode(error, "not_found") ? getString("download.missing") : describeError(error);
 }
 

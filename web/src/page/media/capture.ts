@@ -23,14 +23,20 @@ export class CaptureDevice {
   /** What the person last chose, also in an earlier page. */
   choice: DeviceChoice;
   readonly #role: Role;
+  readonly #classId: number | undefined;
   readonly #observers = new Set<() => void>();
   /** Identifies the newest call of `open` or `close`, because a permission prompt can outlast its purpose. */
   #generation = 0;
 
-  constructor(kind: DeviceKind, role: Role) {
+  /** `classId` is undefined while the class is unknown. */
+  constructor(kind: DeviceKind, role: Role, classId: number | undefined) {
     this.kind = kind;
     this.#role = role;
+    this.#classId = classId;
     this.choice = loadValue(kind) ?? {};
+    // A teacher turns the microphone off for a break or at the end, and would begin the next class unheard.
+    if (kind === "microphone" && classId !== undefined && classId !== (this.choice.classId ?? classId))
+      this.choice.isOff = false;
   }
 
   /** Calls `handleChange` now and after each change, until `signal` aborts. */
@@ -94,7 +100,7 @@ export class CaptureDevice {
 
   createToggle(signal?: AbortSignal): HTMLButtonElement {
     const toggleDevice = () => {
-      this.#storeChoice({ isOff: this.track !== undefined });
+      this.#storeChoice({ isOff: this.track !== undefined, classId: this.#classId });
       return this.track ? this.close() : this.open();
     };
     const button = createButton("toggle", getString(`device.${this.kind}`), toggleDevice, this.kind);
@@ -128,6 +134,9 @@ export class CaptureDevice {
 
 export type CaptureDevices = Record<DeviceKind, CaptureDevice>;
 
-export function createCaptureDevices(role: Role): CaptureDevices {
-  return { microphone: new CaptureDevice("microphone", role), camera: new CaptureDevice("camera", role) };
+export function createCaptureDevices(role: Role, classId?: number): CaptureDevices {
+  return {
+    microphone: new CaptureDevice("microphone", role, classId),
+    camera: new CaptureDevice("camera", role, classId),
+  };
 }

@@ -16,6 +16,7 @@ class QuizCard {
   readonly view: QuizView;
   /** Whether this page or an earlier one has sent an answer. */
   hasSentAnswer = false;
+  readonly #container: HTMLElement;
   readonly #session: Session | undefined;
   readonly #statusText = createElement("p", { class: "quiz-state", role: "status" });
   readonly #resultsLabel = createElement("p", { class: "hint" }, getString("quiz.receivedSoFar"));
@@ -33,7 +34,8 @@ class QuizCard {
   #isLoading = false;
   #refusal: string | undefined;
 
-  constructor(quiz: Quiz, link: ClassOptions, session: Session | undefined) {
+  constructor(container: HTMLElement, quiz: Quiz, link: ClassOptions, session: Session | undefined) {
+    this.#container = container;
     this.#session = session;
     this.view = new QuizView(quiz);
     this.view.element.oninput = () => {
@@ -70,6 +72,8 @@ class QuizCard {
     const { view } = this;
     const canAnswer = this.#session !== undefined && view.isOpen() && view.hasTimeLeft() && this.#recordedText === "";
     if (this.#deferredResult === undefined || canAnswer) return;
+    // A student who has closed the answered card still gets its result, but no recount.
+    if (view.quiz.phase !== "revealed" && !this.element.isConnected) this.#container.prepend(this.element);
     [view.quiz, this.#deferredResult] = [this.#deferredResult, undefined];
     setTimeout(() => this.element.remove(), RESULT_DURATION_MS);
   }
@@ -119,7 +123,8 @@ class QuizCard {
     if (!canAnswer && !this.#isSending) view.choiceText = this.#recordedText;
     if (results !== undefined) view.showResults(results, "share");
     view.element.disabled = !canAnswer || this.#isSending;
-    this.#closeButton.hidden = this.#resultsLabel.hidden = results === undefined;
+    this.#resultsLabel.hidden = results === undefined;
+    this.#closeButton.hidden = canAnswer || this.#isSending;
     this.#rankingButton.hidden = !results?.correctText;
     this.#sendButton.hidden = !canAnswer && (!this.#isSending || this.#recordedText !== "");
     this.#sendButton.disabled = view.choiceText === "";
@@ -185,7 +190,7 @@ export function showQuizzes(
     if (event.id !== card?.view.quiz.id) {
       card?.element.remove();
       // Of those who join after the result, only a student who answered has a use for it.
-      card = event.phase === "revealed" && !awaitsResult ? undefined : new QuizCard(event, link, session);
+      card = event.phase === "revealed" && !awaitsResult ? undefined : new QuizCard(container, event, link, session);
       if (card === undefined) return;
       card.hasSentAnswer = awaitsResult;
       // A page that reloads just after the opening sees that again, although its earlier session has answered.

@@ -10,6 +10,9 @@ import { createElement } from "../ui/dom";
 const FORMULA_PATTERN =
   /(\\\(.+?\\\)|\\\[.+?\\\]|\$\$[^$]+\$\$|\$(?:[^\s$.,;:?!)]|\.\d)(?:[^$\n]*[^\s$])?\$(?!\d)|\$ (?:[^$\n]*(?:\\[A-Za-z]|\^)| *\d*[A-Za-z] ?[=<>_+])[^$\n]* \$(?!\d))/s;
 
+/** Covers the rounding of glyphs' widths in a smaller font, in CSS pixels. */
+const FORMULA_MARGIN = 6;
+
 let rendererPromise: Promise<typeof import("./tex")> | undefined;
 
 /** After a failure, the next formula tries again. */
@@ -35,6 +38,23 @@ async function loadAndRender(element: HTMLElement, formula: string): Promise<voi
   if (!("MathMLElement" in globalThis)) return;
   const { renderFormula } = await (rendererPromise ?? loadRenderer());
   renderFormula(element, getSource(formula), /^(\$\$|\\\[)/.test(formula));
+  fitFormula(element);
+}
+
+/** Shrinks a formula that is wider than its text's box, whose edge would hide how it differs from another option. */
+function fitFormula(element: HTMLElement): void {
+  const [box, math] = [element.parentElement, element.querySelector("math")];
+  if (box === null || math === null) return;
+  let fittedWidth = 0;
+  const updateSize = () => {
+    if (box.clientWidth === fittedWidth) return;
+    fittedWidth = box.clientWidth;
+    element.style.fontSize = "";
+    const ratio = (fittedWidth - FORMULA_MARGIN) / math.scrollWidth;
+    if (math.scrollWidth > fittedWidth) element.style.fontSize = `${Math.floor(100 * ratio)}%`;
+  };
+  // A change of the size inside the observer's callback would be reported as a loop.
+  new ResizeObserver(() => requestAnimationFrame(updateSize)).observe(box);
 }
 
 export function hasFormula(text: string): boolean {

@@ -125,8 +125,10 @@ export class PreparedQuizList {
   }
 
   async #importFile(file: File): Promise<void> {
+    // Another device or the HTTP API can have added quizzes, which are not this file's.
+    const readFailure = await this.#showReply(fetchQuizzes(this.#link));
     const previousCount = this.#list.quizzes.length;
-    const failure = await this.#showReply(importQuizzes(this.#link, file));
+    const failure = readFailure ?? (await this.#showReply(importQuizzes(this.#link, file)));
     const lines = [
       getString("prepared.imported", { count: this.#list.quizzes.length - previousCount }),
       ...this.#list.skipped.map((reason) => getString("prepared.skipped", { reason })),

@@ -33,6 +33,8 @@ interface ClassRecords {
   pendingReleases: number[];
   /** The names of the files that an upload has not finished. */
   pendingFiles: string[];
+  /** The pages that an upload has reserved and not filled, from the first up to the second. */
+  unfilledPages: [start: number, end: number];
   /** The student's hand as it was last known or, if `pendingSession` has no answer, as that session asked for it. */
   hand: { isRaised: boolean; pendingSession?: string; pendingSequence?: number };
 }

@@ -14,6 +14,9 @@ import { Notices } from "../ui/notices";
 import { getString } from "../ui/strings";
 import { ClassStateView } from "./class-state";
 
+/** A student who is looking at the page has usually answered an invitation within this time. */
+const UNANSWERED_DELAY_MS = 8000;
+
 export interface RoomOptions {
   link: Link;
   info: ClassInfo | undefined;
@@ -76,6 +79,8 @@ export class Room {
   readonly #main: HTMLElement;
   readonly #announcer = createElement("div", { class: "visually-hidden", "aria-live": "polite" });
   readonly #stage = createElement("section", { id: "stage", class: "stage", "aria-label": getString("stage.label") });
+  /** The invitations that are older than UNANSWERED_DELAY_MS. */
+  readonly #unansweredInvitations = new Set<number | undefined>();
   #isScreenReported = false;
   #isOwnMicrophoneOn = false;
   #silentSlots: number[] = [];
@@ -223,6 +228,15 @@ export class Room {
     this.handleTeacherChange();
   }
 
+  /** Floor control learns of a departure seconds late, so it invites an absent student too. The staff then see no answer. */
+  #watchInvitation(invitation: number | undefined): void {
+    if (this.link.role === "student") return;
+    setTimeout(() => {
+      this.#unansweredInvitations.add(invitation);
+      this.#showStage(this.slots);
+    }, UNANSWERED_DELAY_MS);
+  }
+
   #showStage(slots: StageSlot[]): void {
     for (let slot = 1; slot < SLOT_COUNT; slot++) {
       const tile = this.tiles[slot] as Tile;
@@ -233,7 +247,10 @@ export class Room {
       const state = current === undefined ? "free" : current.isSpeaking ? "speaking" : "invited";
       tile.element.dataset.state = state;
       const name = current?.name ?? "";
-      const hint = state === "speaking" ? "" : getString(`stage.${state}`);
+      if (state === "invited" && previous?.invitation !== current?.invitation)
+        this.#watchInvitation(current?.invitation);
+      const isUnanswered = state === "invited" && this.#unansweredInvitations.has(current?.invitation);
+      const hint = state === "speaking" ? "" : getString(`stage.${isUnanswered ? "unanswered" : state}`);
       tile.setPerson(current?.user === this.link.user ? getString("you") : name, hint, name);
     }
     this.slots = slots;

@@ -13,6 +13,7 @@ import { describeError } from "../ui/errors";
 import { getString } from "../ui/strings";
 import { showPrompts } from "./prompts";
 import { Room } from "./room";
+import { showViewerCode } from "./viewer-code";
 
 /** The mean delay before another attempt. It is jittered, because a gateway's viewers lose it together. */
 const RETRY_DELAY_MS = 2000;
@@ -48,6 +49,8 @@ export async function startWatching(lobby: Lobby): Promise<void> {
     isRecorded: lobby.info?.isRecorded ?? false,
     leave: () => stop("left"),
   });
+  let viewerCode = lobby.info?.viewerCode;
+  showViewerCode(room.element, () => viewerCode);
   room.notices.showMessage("watchOnly", getString("notice.watchOnly"));
   const handlePromptEvent = showPrompts(room);
   const players: HTMLAudioElement[] = [];
@@ -104,8 +107,9 @@ export async function startWatching(lobby: Lobby): Promise<void> {
     if (hasErrorCode(error, "banned")) stop("banned");
     else if (hasErrorCode(error, "removed")) stop("removed");
     else if (info?.state === "ended") stop("classEnded");
-    else if (watch === undefined && hasErrorCode(error, "invalid_token")) {
+    else if (hasErrorCode(error, "whep_refused") || (watch === undefined && hasErrorCode(error, "invalid_token"))) {
       isStopped = true;
+      watch?.close();
       showMessage(getString("ended.error"), describeError(error));
     } else room.notices.show("failure", describeError(error));
     return (
@@ -148,7 +152,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   async function updateTitle(): Promise<void> {
     const info = await readClassInfo(link);
     if (info === undefined || isStopped) return;
-    classLink.classId = info.id;
+    [classLink.classId, viewerCode] = [info.id, info.viewerCode];
     document.title = info.title;
     setText(room.element.querySelector("h1 bdi") as HTMLElement, info.title);
   }

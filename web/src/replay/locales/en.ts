@@ -32,6 +32,7 @@ export const en = {
   "download.select": "These lessons are downloaded on this device.",
   "download.full": "This device has no room for the download. Free some space, then resume it.",
   "download.interrupted": "The download was removed before it was complete. Start it again.",
+  "download.refused": "Your academy does not allow downloads of this lesson.",
   "download.notFinal": "The recording cannot be downloaded at the moment. Try again later.",
   "rewind.start": "From the start",
   "rewind.live": "Go live",
