@@ -317,3 +317,15 @@ func TestBurstDoesNotRestartTheHoldTimeOfABetterPath(t *testing.T) {
 	n.runFor(tickInterval + stepDuration)
 	n.expectPrimary(2)
 }
+
+func TestStandbyWhoseAnswerWaitedInAStallStaysConnected(t *testing.T) {
+	n := newViewer(t, 4)
+	n.policy.StallTimeout = 5 * time.Second
+	// The standby's answer leaves the link's queue 800 ms late. The primary's later heartbeats find that queue empty.
+	n.nodes[2].lag = 800 * time.Millisecond
+	n.runFor(3 * time.Second)
+	n.nodes[2].lag = 0
+	if n.runFor(10 * time.Second); n.countDials() != 2 || !n.nodes[2].isDialed {
+		t.Errorf("%d dials, and the standby is connected: %t; expected 2 and true", n.countDials(), n.nodes[2].isDialed)
+	}
+}

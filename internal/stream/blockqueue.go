@@ -178,6 +178,22 @@ func (s *Session) getBacklogSize(now timeline.Instant) (size int) {
 	return size
 }
 
+// KeepsCaptureOrder reports whether a publisher's next discardable frame keeps its place ahead of later reference frames. After a
+// keyframe, it would otherwise arrive behind them, when no listener on stage can show it any more. It yields only to a backlog
+// that outlasts a keyframe's, and to the repairs of a link with much loss.
+func (s *Session) KeepsCaptureOrder() bool {
+	if !s.hasLowLoss() {
+		return false
+	}
+	unsentSize := 0
+	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
+		if sent := s.blocks.At(index); sent.block != nil {
+			unsentSize += max(int(sent.missingCount-sent.inFlightCount), 0) * sent.block.encoder.GetShardSize()
+		}
+	}
+	return s.Path.GetPacingRate().GetTransmissionTime(unsentSize) < backlogAge
+}
+
 // HasVideoBacklog reports whether video is queued faster than the path takes it.
 func (s *Session) HasVideoBacklog(now timeline.Instant) bool { return s.getBacklogSize(now) > 0 }
 

@@ -10,7 +10,7 @@ import (
 
 // A person's connection has a window: the data in flight is limited to what the sender has sent in one round trip plus windowMargin.
 // The limit thus follows the rate, and needs no estimate of the capacity. While the window is full, only new audio, messages and
-// events leave, and no packet times out, because a radio link that stalls queues its packets and delivers them later.
+// at first events leave, and no packet times out, because a radio link that stalls queues its packets and delivers them later.
 // journal/decisions/congestion-control.md has the measurements.
 const (
 	// windowMargin is the queueing delay from which the window is full.
@@ -25,7 +25,8 @@ const (
 	stallTimeoutFactor = 5
 
 	// The estimate of a stalling link is mostly that of its last stall, so an open window overrules it. Each flush may then send
-	// windowBurstSize bytes, and the lowest layer continues down to an estimate of minWindowVideoCapacity.
+	// windowBurstSize bytes, and the lowest layer continues down to an estimate of minWindowVideoCapacity. Video also stays within
+	// the estimator's byte window, because a link that has just passed one packet may not pass a second.
 	windowBurstSize        = 4000
 	minWindowVideoCapacity = 130 * congestion.Kbps
 )

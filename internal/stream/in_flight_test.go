@@ -73,3 +73,42 @@ func TestFullWindowOpensAfterEveryPacketInFlightIsLost(t *testing.T) {
 		t.Errorf("the event is delivered: %t, after %d packets; expected true after at most 15", isDelivered, count)
 	}
 }
+
+func TestEventsWaitAtTheSenderDuringALongStall(t *testing.T) {
+	p, sequence := newStallingPair(t, 0), uint32(0)
+	produce := func() {
+		sequence++
+		p.queueTeacherAudio(sequence)
+	}
+	p.runFor(9*time.Second, produce)
+	const eventSize, eventCount = 1000, 20
+	for range eventCount {
+		p.sender.session.QueueChunk(EventQueue, wire.AppendBody(nil, wire.ChunkEvent, make([]byte, eventSize)), OriginBulk)
+	}
+	stats := &p.sender.session.host.Stats
+	previousSize := stats.SentBytes
+	if p.runFor(900*time.Millisecond, produce); stats.SentBytes-previousSize > eventSize*eventCount/2 {
+		t.Errorf("%d bytes were sent into the stall, expected only audio", stats.SentBytes-previousSize)
+	}
+	if p.runFor(1500*time.Millisecond, produce); p.sender.session.GetQueueLength(EventQueue) > 0 {
+		t.Errorf("%d events are undelivered after the stall, expected 0", p.sender.session.GetQueueLength(EventQueue))
+	}
+}
+
+func TestVideoOnAStallingLinkStartsWithASmallWindowThatGrows(t *testing.T) {
+	p := newPair(netem.Params{Delay: 50 * time.Millisecond}, audience, 1)
+	p.queueVideo(0, 100)
+	p.runFor(time.Second, func() {})
+	session := &p.sender.session
+	session.Path.PeakQueue.AddSample(p.sender.session.flushedAt, 2*time.Second)
+	previousSize := session.host.Stats.SentBytes
+	for sequence := range uint32(10) {
+		p.queueVideo(sequence+1, 3000)
+	}
+	if p.runFor(90*time.Millisecond, func() {}); session.host.Stats.SentBytes-previousSize > 4500 {
+		t.Errorf("%d bytes were sent before the first acknowledgement, expected at most 4,500", session.host.Stats.SentBytes-previousSize)
+	}
+	if p.runFor(700*time.Millisecond, func() {}); session.host.Stats.SentBytes-previousSize < 30_000 {
+		t.Errorf("%d bytes were sent in 790 ms, expected all 30,000", session.host.Stats.SentBytes-previousSize)
+	}
+}

@@ -10,6 +10,14 @@ import (
 // no time for feedback, so each frame needs about twice as many copies as in the audience.
 const fullStageAudioCapacity = 2000 * congestion.Kbps
 
+// A lossy uplink needs minCopiedGoodput for the copies of both layers beside a speaker's video. That is 750 kbit/s at 30% loss.
+const minCopiedGoodput = 300 * congestion.Kbps
+
+// getCopiedGoodput returns the rate of the data that the path delivers if each loss also causes one needless copy.
+func (s *Session) getCopiedGoodput() congestion.Rate {
+	return s.Path.GetCapacity() * congestion.Rate(1-2*s.Path.Loss.GetSteadyRate())
+}
+
 // After a queue of maxFullAudioStall, the next stall is likely to make audio late. The queue of the low layer drains sooner.
 const maxFullAudioStall = MaxAudioAge / 2
 
@@ -18,7 +26,7 @@ const maxFullAudioStall = MaxAudioAge / 2
 func (s *Session) NeedsLowAudio(now timeline.Instant) bool {
 	switch capacity := s.Path.GetCapacity(); {
 	case s.Policy.IsPublisher:
-		return capacity < MinVideoCapacity || s.IsUplinkTooSmall()
+		return capacity < MinVideoCapacity || s.IsUplinkTooSmall() || s.IsLossy() && s.getCopiedGoodput() < minCopiedGoodput
 	case s.Path.IsShared() && capacity < MinVideoCapacity, s.Path.PeakQueue.GetDelay(now) > maxFullAudioStall:
 		return true
 	case s.Policy.LongTick == wire.MinimalTick:

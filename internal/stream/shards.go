@@ -75,7 +75,7 @@ func (c *scheduler) selectBlock(number uint32, shardCount int, allowance time.Du
 			s.isBatchFull = 2*len(s.host.shards) > maxShardBatchSize
 			return false
 		}
-		if !c.hasBudget(allowance) && !c.admitPair() {
+		if c.size > c.maxVideoSize || !c.hasBudget(allowance) && !c.admitPair() {
 			return false
 		}
 		if limit := s.Policy.MaxShardCount; limit > 0 && len(s.host.shards) >= limit {

@@ -53,10 +53,14 @@ func (f *Feed) classifyFrame(frame *entry) (group int, priority stream.Priority)
 	}
 	// Each layer has its own blocks, so that it can be cancelled. None goes first, because a relay takes a
 	// layer that lags the lowest for dropped.
+	group = bits.TrailingZeros32(uint32(frame.track)) % wire.LayerCount
 	if frame.isDiscardable {
-		priority = 1
+		group += wire.LayerCount
+		if !f.session.KeepsCaptureOrder() {
+			priority = 1
+		}
 	}
-	return int(priority)*wire.LayerCount + bits.TrailingZeros32(uint32(frame.track))%wire.LayerCount, priority
+	return group, priority
 }
 
 func (f *Feed) getViewerPriority(frame *entry) stream.Priority {

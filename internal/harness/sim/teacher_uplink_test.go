@@ -38,3 +38,15 @@ func TestTeacherEncoderFollowsTheUplink(t *testing.T) {
 		}
 	}
 }
+
+func TestVideoFromAFullUplinkPlaysInTime(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"teacher-uplink-beside-a-stage", "speakers-on-narrow-bad-uplinks"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, miss := range listSuiteMisses(t, *loadPlan(t, "testdata/"+name+".yaml").Scenario, missesLimit) {
+				t.Error(miss)
+			}
+		})
+	}
+}

@@ -1,5 +1,4 @@
-# Fault: the teacher's keyframes reach the students on stage too late to be shown, so a small class misses T30's 99% of the frames.
-# Control: without the stage, the scenario passes.
+# Behind a full uplink, the frames that follow each keyframe must reach the students on stage in order, or a small class misses T30.
 seed: 1
 duration: 30s
 cluster: {regions: [west], floors: 1, cores: 3, relays_per_region: 2}
