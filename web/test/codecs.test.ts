@@ -6,6 +6,7 @@ import { buildSync } from "esbuild";
 import { getNextDueTime } from "../src/worker/capture-clock";
 import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
 
+declare function countScreenUpdates(share: number): Promise<number>;
 declare function describeOrientations(orientations: object[]): Promise<string[]>;
 declare function measureAudioLayers(): Promise<{ kbps: number; peak: number }[]>;
 declare function measureCameraBitrates(bitrates: number[]): Promise<number[]>;
@@ -55,6 +56,11 @@ test("the encoders", browserTestOptions, async (t) => {
     const [before = 0, during = 0, after = 0] = kbps;
     t.diagnostic(`${kbps.map(Math.round)} kbit/s`);
     assert.ok(during < 0.7 * before && during < 0.7 * after, `the bitrates are ${kbps} kbit/s`);
+  });
+
+  await t.test("skip the updates of a shared screen for which the uplink has no room", async () => {
+    assert.notEqual(await page.evaluate(() => countScreenUpdates(1)), 0);
+    assert.equal(await page.evaluate(() => countScreenUpdates(1e-6)), 0);
   });
 
   for (const source of ["microphone", "camera", "screen"]) {

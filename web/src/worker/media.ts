@@ -106,7 +106,7 @@ export class Media {
     this.#screenEncoder?.close();
     const handleError = (error: unknown) =>
       this.#listener.emit({ type: "encoderFailure", device: "screen", message: String(error) });
-    this.#screenEncoder = isScreen ? new ScreenEncoder(this.#listener.publishVideo, handleError) : undefined;
+    this.#screenEncoder = isScreen ? new ScreenEncoder(this.#listener, handleError) : undefined;
     const reader = frames?.getReader();
     this.#cameraReader = reader;
     for (;;) {

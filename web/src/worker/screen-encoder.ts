@@ -1,8 +1,7 @@
 /** Encodes a shared screen as VP8 simulcast for text: the lower layers give up frame rate, not legibility. */
 
-import type { VideoInput } from "./participant";
 import { type ScreenFrame, ScreenSchedule, TICK_MS } from "./screen-schedule";
-import { type LayerSettings, scaleSize } from "./video-encoder";
+import { type LayerSettings, scaleSize, type VideoUplink } from "./video-encoder";
 
 const LAYERS: LayerSettings[] = [
   { pixelCount: 1280 * 720, framerate: 2, bitrate: 150_000 },
@@ -24,7 +23,7 @@ function areEqual(first: Uint32Array, second: Uint32Array): boolean {
 }
 
 export class ScreenEncoder {
-  readonly #publishFrame: (input: VideoInput) => boolean;
+  readonly #uplink: VideoUplink;
   readonly #handleError: (error: unknown) => void;
   #layers: Layer[] = [];
   #sourceSize = "";
@@ -34,9 +33,8 @@ export class ScreenEncoder {
   #pixels = [new Uint32Array(), new Uint32Array()] as const;
   #isClosed = false;
 
-  /** `publishFrame` returns false if the frame was not sent, after which the layer needs a keyframe. */
-  constructor(publishFrame: (input: VideoInput) => boolean, handleError: (error: unknown) => void) {
-    this.#publishFrame = publishFrame;
+  constructor(uplink: VideoUplink, handleError: (error: unknown) => void) {
+    this.#uplink = uplink;
     this.#handleError = handleError;
     void this.#runTicks();
   }
@@ -98,9 +96,12 @@ export class ScreenEncoder {
     frame.close();
     await Promise.all(flushes);
     if (this.#isClosed) return;
+    // On a narrow uplink the schedules skip more pictures. The encoders keep their bitrates, so the text stays legible.
+    const bitrates = this.#uplink.getVideoBitrates(LAYERS.map(({ bitrate }) => bitrate));
     for (const [layer, { schedule, output }] of this.#layers.entries()) {
+      schedule.bitrate = bitrates[layer] ?? schedule.bitrate;
       schedule.finishTick(captureMs, output, (published) =>
-        this.#publishFrame({ ...published, captureMs, layer, isDiscardable: false, isScreen: true }),
+        this.#uplink.publishVideo({ ...published, captureMs, layer, isDiscardable: false, isScreen: true }),
       );
     }
   }

@@ -20,7 +20,8 @@ export interface ScreenFrame {
  * schedule keeps the rate, by skipping pictures.
  */
 export class ScreenSchedule {
-  readonly #bitrate: number;
+  /** The rate in bit/s at which the next frames are charged. It follows the uplink. */
+  bitrate: number;
   readonly #frameIntervalMs: number;
   #remainingPassCount = 0;
   #encodedAtMs = -Infinity;
@@ -33,7 +34,7 @@ export class ScreenSchedule {
   #keyframe: ScreenFrame | undefined;
 
   constructor(bitrate: number, framerate: number) {
-    this.#bitrate = bitrate;
+    this.bitrate = bitrate;
     this.#frameIntervalMs = 1000 / framerate - TICK_MS / 2;
   }
 
@@ -54,7 +55,7 @@ export class ScreenSchedule {
   finishTick(nowMs: number, encoded: ScreenFrame | undefined, publish: (frame: ScreenFrame) => boolean): void {
     let frame = encoded;
     if (encoded !== undefined) {
-      const costMs = (8000 * encoded.payload.length) / this.#bitrate;
+      const costMs = (8000 * encoded.payload.length) / this.bitrate;
       // Keyframes are not skipped, so their debt must not accumulate.
       this.#paidUntilMs = Math.min(
         Math.max(this.#paidUntilMs, nowMs - BURST_MS) + costMs,

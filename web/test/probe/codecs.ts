@@ -5,6 +5,7 @@ import { FRAME_DURATION_MS } from "../../src/shared/generated";
 import { MicrophoneEncoder } from "../../src/worker/audio-encoder";
 import { Media } from "../../src/worker/media";
 import type { AudioInput, VideoInput } from "../../src/worker/participant";
+import { ScreenEncoder } from "../../src/worker/screen-encoder";
 import { CameraEncoder } from "../../src/worker/video-encoder";
 
 type Source = "microphone" | "camera" | "screen";
@@ -171,6 +172,28 @@ Object.assign(globalThis, {
       const settled = inputs.slice((index + 0.5) * framesPerBitrate, (index + 1) * framesPerBitrate);
       return (8 * settled.reduce((sum, { payload }) => sum + payload.length, 0)) / settled.length / intervalMs;
     });
+  },
+
+  /** Returns how many of a changing screen's first frames update the picture, if the uplink allows `share` of the bitrates. */
+  async countScreenUpdates(share: number): Promise<number> {
+    const [frameCount, inputs] = [15, [] as VideoInput[]];
+    const canvas = new OffscreenCanvas(320, 180);
+    const context = canvas.getContext("2d", { alpha: false }) as OffscreenCanvasRenderingContext2D;
+    const uplink = {
+      publishVideo: (input: VideoInput) => inputs.push(input) > 0,
+      getVideoBitrates: (nominal: number[]) => nominal.map((bitrate) => share * bitrate),
+    };
+    const encoder = new ScreenEncoder(uplink, () => {});
+    for (let index = 0; inputs.length < frameCount; index++) {
+      context.fillStyle = `hsl(${index * 40} 70% 50%)`;
+      context.fillRect(0, 0, 160, 90);
+      const frame = new VideoFrame(canvas, { timestamp: 1000 * performance.now() });
+      encoder.encodeFrame(frame);
+      frame.close();
+      await new Promise((resolve) => setTimeout(resolve, 50));
+    }
+    encoder.close();
+    return inputs.filter(({ isKeyframe, payload }) => !isKeyframe && payload.length > 0).length;
   },
 
   async describeOrientations(orientations: object[]): Promise<string[]> {
