@@ -123,8 +123,9 @@ func (u *Upstream) GetStallTimeout(now timeline.Instant) time.Duration {
 }
 
 // CanStartVideo reports whether a viewer's link has room for a first keyframe, which otherwise delays the audio by most of a second.
+// The bound of a shared bottleneck is no such limit, because that link passes each packet quickly.
 func (s *Session) CanStartVideo(now timeline.Instant) bool {
-	return s.Path.GetLinkCapacity(now) >= MinVideoCapacity || s.getWindowVideoRate(now) > 0
+	return s.Path.GetLinkCapacity(now) >= MinVideoCapacity || s.Path.IsAtSharedBound() || s.getWindowVideoRate(now) > 0
 }
 
 // getWindowVideoRate returns the budget that video has whatever the estimate.

@@ -10,6 +10,9 @@ import (
 // no time for feedback, so each frame needs about twice as many copies as in the audience.
 const fullStageAudioCapacity = 2000 * congestion.Kbps
 
+// fullSharedAudioCapacity carries the full layers of three voices beside the teacher's lowest layer, at a shared bottleneck.
+const fullSharedAudioCapacity = 400 * congestion.Kbps
+
 // A lossy uplink needs minCopiedGoodput for the copies of both layers beside a speaker's video. That is 750 kbit/s at 30% loss.
 const minCopiedGoodput = 300 * congestion.Kbps
 
@@ -27,7 +30,7 @@ func (s *Session) NeedsLowAudio(now timeline.Instant) bool {
 	switch capacity := s.Path.GetCapacity(); {
 	case s.Policy.IsPublisher:
 		return capacity < MinVideoCapacity || s.IsUplinkTooSmall() || s.IsLossy() && s.getCopiedGoodput() < minCopiedGoodput
-	case s.Path.IsShared() && capacity < MinVideoCapacity, s.Path.PeakQueue.GetDelay(now) > maxFullAudioStall:
+	case s.Path.IsShared() && capacity < fullSharedAudioCapacity, s.Path.PeakQueue.GetDelay(now) > maxFullAudioStall:
 		return true
 	case s.Policy.LongTick == wire.MinimalTick:
 		// The minimal service lacks CPU time instead, and half of the bytes are half of the datagrams.

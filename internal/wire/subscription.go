@@ -86,8 +86,10 @@ type Subscription struct {
 	// connection, or are 0.
 	LossPercent                 uint8
 	CapacityKbps, EssentialKbps uint32
-	// IsPoliced and IsShared are those of the same Report.
-	IsPoliced, IsShared bool
+	// IsPoliced is that of the same Report.
+	IsPoliced bool
+	// PrefixKbps is the lowest Report.PrefixKbps of the subscriber's other parents, or 0.
+	PrefixKbps uint32
 	// MinRoundTrip and MinDownlinkDelay are from the subscriber's pings, because an idle parent measures nothing. The
 	// latter includes the offset of the two local clocks. A MinRoundTrip of 0 voids both.
 	MinRoundTrip, MinDownlinkDelay time.Duration
@@ -106,13 +108,14 @@ const (
 	silentParentFlag
 	signedFlag
 	policedFlag
-	sharedFlag
+	prefixBoundFlag
 )
 
 // AppendSubscription appends a ChunkSubscription.
 func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
-	flags := packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0, s.SilentParent != 0, s.IsSigned, s.IsPoliced, s.IsShared)
+	flags := packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0, s.SilentParent != 0, s.IsSigned, s.IsPoliced,
+		s.PrefixKbps != 0)
 	dst = codec.AppendUint(codec.AppendUint(dst, flags), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
 	dst = codec.AppendUint(codec.AppendUint(dst, s.CapacityKbps), s.EssentialKbps)
@@ -133,11 +136,14 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 	if s.SilentParent != 0 {
 		dst = codec.AppendUint(dst, s.SilentParent)
 	}
+	if s.PrefixKbps != 0 {
+		dst = codec.AppendUint(dst, s.PrefixKbps)
+	}
 	return dst
 }
 
 func readSubscription(r *codec.Reader) Subscription {
-	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(sharedFlag<<1-1)
+	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(prefixBoundFlag<<1-1)
 	subscription := Subscription{
 		Version:          version,
 		Active:           flags&activeFlag != 0,
@@ -145,7 +151,6 @@ func readSubscription(r *codec.Reader) Subscription {
 		IsBackup:         flags&backupFlag != 0,
 		IsSigned:         flags&signedFlag != 0,
 		IsPoliced:        flags&policedFlag != 0,
-		IsShared:         flags&sharedFlag != 0,
 		Video:            VideoSet(r.ReadUint(uint64(AllVideo))),
 		Delay:            readMilliseconds(r),
 		LossPercent:      uint8(r.ReadUint(100)),
@@ -173,6 +178,9 @@ func readSubscription(r *codec.Reader) Subscription {
 	}
 	if flags&silentParentFlag != 0 {
 		subscription.SilentParent = link.NodeID(r.ReadUint(math.MaxUint16))
+	}
+	if flags&prefixBoundFlag != 0 {
+		subscription.PrefixKbps = uint32(r.ReadUint(math.MaxUint32))
 	}
 	return subscription
 }

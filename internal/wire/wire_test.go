@@ -37,7 +37,7 @@ var (
 		},
 		{Kind: ChunkReport, Report: Report{ClockOffset: -maxTime * time.Microsecond}},
 		{Kind: ChunkReport, Report: Report{ClockOffset: maxTime * time.Microsecond, CapacityKbps: math.MaxUint32, EssentialKbps: 1}},
-		{Kind: ChunkReport, Report: Report{ClockLagMilliseconds: math.MaxUint16, IsPoliced: true, IsShared: true}},
+		{Kind: ChunkReport, Report: Report{ClockLagMilliseconds: math.MaxUint16, IsPoliced: true, IsShared: true, PrefixKbps: 300}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, RefusesPromotions: true}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, TeacherAge: 4 * time.Millisecond}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Epoch: math.MaxUint32, Grants: Grants{6: 9}}}},
@@ -60,7 +60,7 @@ var (
 		{Kind: ChunkSubscription, Subscription: Subscription{
 			Version: math.MaxUint32, Active: true, TeacherOnly: true, Video: AllVideo, Delay: time.Second, LossPercent: 100,
 			CapacityKbps: 5, EssentialKbps: 6, SilentParent: math.MaxUint16, MinRoundTrip: time.Second, MinDownlinkDelay: -time.Hour,
-			From: Position{Audio: 1, NextEvent: 2, Decoding: 3, Video: 4}, IsPoliced: true, IsShared: true,
+			From: Position{Audio: 1, NextEvent: 2, Decoding: 3, Video: 4}, IsPoliced: true, PrefixKbps: 300,
 		}},
 		{
 			Kind: ChunkShard, Shard: Shard{

@@ -16,7 +16,7 @@ func TestStudentsBehindAFullLineKeepTheTeachersAudio(t *testing.T) {
 	t.Parallel()
 	const template = `
 duration: 30s
-cluster: {regions: [west], floors: 1, cores: 1, relays_per_region: 2}
+cluster: {regions: [west], floors: 1, cores: 1, relays_per_region: 2, workers_per_relay: %d}
 link_classes: {school: {base: clean}, school-wifi: {base: fair, both: {cap: 20000000}}}
 links: {school: 8, school-wifi: 2, clean: 1}
 bottlenecks: [{name: school, links: [school, school-wifi], at: 7s, cap_per_student: 250000, %s}]
@@ -26,15 +26,25 @@ classes:
     stage: {start: 4s, interval: 5s, stay: 6s..9s}
 checks: {enforce: [{target: safety}, {target: T27}, {target: T3, links: [clean]}]}
 `
-	for _, buffer := range []string{"queue: 100ms", "queue: 1s", "queue: 50ms, policer: true"} {
-		t.Run(buffer, func(t *testing.T) {
+	for _, test := range []struct {
+		buffer           string
+		workerCount      int
+		maxFrozenPercent float64
+	}{{"queue: 100ms", 1, 20}, {"queue: 1s", 1, 20}, {"queue: 50ms, policer: true", 1, 20}, {"queue: 100ms", 8, 35}} {
+		t.Run(fmt.Sprintf("%s, workers: %d", test.buffer, test.workerCount), func(t *testing.T) {
 			t.Parallel()
-			loaded, err := scenario.Parse(fmt.Appendf(nil, template, buffer))
+			loaded, err := scenario.Parse(fmt.Appendf(nil, template, test.workerCount, test.buffer))
 			if err != nil {
 				t.Fatal(err)
 			}
 			plan := scenario.Expand(loaded)
-			expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+			result := runPlan(t, plan, sim.Options{})
+			expectChecksPass(t, plan, result)
+			for _, c := range result.Evaluate(plan) {
+				if c.Metric == "teacher_video_frozen" && c.Link == "school" && c.Value > test.maxFrozenPercent {
+					t.Errorf("the teacher's video is frozen for %.1f%% of the time, expected at most %v%%", c.Value, test.maxFrozenPercent)
+				}
+			}
 		})
 	}
 }

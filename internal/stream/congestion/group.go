@@ -11,8 +11,8 @@ const (
 	// The evidence of congestion is the cumulative sum of the periods' z-scores above evidenceDrift. Each member's excess counts
 	// only above minMeanExcess, because a keyframe raises the loss of thousands of unrelated links a little.
 	evidenceDrift, minMeanExcess = 2.0, 0.15
-	// A new bottleneck needs newEvidence, which independent links reach about once in ten hours. One that is still limited needs
-	// only knownEvidence.
+	// A new bottleneck needs newEvidence, which independent links reach about once in ten hours. One that is still limited, or that
+	// another sender has found, needs only knownEvidence.
 	newEvidence, knownEvidence = 2.5, 0.3
 
 	// After congestion, the level is decreaseFactor of its last value, which counts as at most maxLevelShare of the mean delivered
@@ -26,15 +26,13 @@ const (
 	resumeTime = 1200 * time.Millisecond
 	// The members' bounds range from the level divided by maxSpread to the level times maxSpread. They would otherwise all
 	// change their layer at once, and the load would jump by a factor of two or three.
-	maxSpread = 1.6
+	maxSpread = 1.25
 	// minSharedRate is the least bound of a clean link. It carries the audio and the events, and no video.
 	minSharedRate = 160 * Kbps
 	minLevel      = minSharedRate / maxSpread
 
 	// A member's affinity stays within maxAffinity of 0. It starts at initialAffinity, or as far above 0 if most of the group is limited.
 	maxAffinity, initialAffinity = 4.0, -0.5
-	// A group whose level exceeds another sender's by staleLevelRatio has not met the bottleneck lately, and takes that sender's level.
-	staleLevelRatio = 4
 )
 
 // group controls the sum of the paths that may share a bottleneck. It compares each member's marks with that member's own baseline,
@@ -80,18 +78,25 @@ func (g *group) getLevel(now timeline.Instant) Rate {
 // finishPeriod takes the samples of members, which are those of g that no smaller group limits. scope indexes Member.affinities.
 func (g *group) finishPeriod(now timeline.Instant, members []*Member, scope int) {
 	var all, limited groupSums
+	isKnown := g.level > 0
 	for _, member := range members {
 		all.addMember(member)
+		isKnown = isKnown || scope == prefixScope && member.path.shared.foreign > 0
 		if member.affinities[scope] > 0 {
 			limited.addMember(member)
 		}
 	}
 	g.evidence = max(g.evidence+max(all.getScore(), limited.getScore())-evidenceDrift, 0)
 	switch {
-	case g.evidence > newEvidence || g.evidence > knownEvidence && g.level > 0:
+	case g.evidence > newEvidence || g.evidence > knownEvidence && isKnown:
 		g.evidence = 0
 		g.updateAffinities(members, scope, &all, &limited)
 		g.decreaseLevel(now, members, scope)
+	case g.evidence > 0 && scope == prefixScope:
+		// A group of two or three needs several periods, in which its baselines would absorb the congestion.
+		for _, member := range members {
+			member.trend = trendCongested
+		}
 	case limited.excess < -math.Sqrt(limited.count):
 		for _, member := range members {
 			if member.affinities[scope] > 0 {
@@ -165,14 +170,6 @@ func (g *group) applyLevel(now timeline.Instant, members []*Member, scope int) {
 		}
 	}
 	g.isMostlyLimited = 2*limitedCount > len(members)
-}
-
-// adoptMember makes the group of a prefix limit member, to which another sender has given bound.
-func (g *group) adoptMember(now timeline.Instant, member *Member, bound Rate) {
-	member.affinities[prefixScope] = maxAffinity / 2
-	if level := bound / member.weight; g.level == 0 || g.getLevel(now) > staleLevelRatio*level {
-		g.level, g.resumeLevel, g.decreasedAt = level, level, now
-	}
 }
 
 // getBound returns the member's bound at level. A lossy link needs more for the copies of its audio, which precede others' video.

@@ -67,7 +67,7 @@ func (s *Sharing) AddMember(now timeline.Instant, member *Member, path *Estimato
 		g.members = append(g.members, member)
 		if g.isMostlyLimited && member.bound == 0 {
 			member.affinities[scope], member.bound = -initialAffinity, member.getBound(g.getLevel(now))
-			path.setSharedBound(now, member.bound)
+			path.setOwnBound(now, member.bound)
 		}
 	}
 }
@@ -101,10 +101,6 @@ func (s *Sharing) Advance(now timeline.Instant) {
 	s.periodStart = now
 	for _, member := range s.egress.members {
 		member.takeSample(elapsed)
-		if path := member.path; path.hasAssumedBound {
-			path.hasAssumedBound = false
-			s.prefixes[member.prefix].adoptMember(now, member, path.sharedBound)
-		}
 	}
 	// The groups of the prefixes are disjoint, so their order does not matter.
 	for _, g := range s.prefixes {
@@ -114,6 +110,7 @@ func (s *Sharing) Advance(now timeline.Instant) {
 	}
 	// The congestion of one school is no evidence against the other viewers.
 	for _, member := range s.egress.members {
+		member.path.shared.prefix = member.bound
 		if member.bound == 0 {
 			s.unlimited = append(s.unlimited, member)
 		}
@@ -123,8 +120,9 @@ func (s *Sharing) Advance(now timeline.Instant) {
 	for _, member := range s.egress.members {
 		if member.hasMarks {
 			member.baseline.addPeriod(member.markRate, member.trend)
+			member.path.shared.addPeriod(member.markRate)
 		}
-		member.path.setSharedBound(now, member.bound)
+		member.path.setOwnBound(now, member.bound)
 	}
 }
 
@@ -133,27 +131,4 @@ func (m *Member) takeSample(elapsed time.Duration) {
 	m.excess = m.baseline.getExcess(m.markRate)
 	m.hasExcess = m.hasMarks && m.baseline.periodCount >= minBaselineCount && !m.path.fillsOwnLink(m.deliveredRate)
 	m.bound, m.trend = 0, trendSteady
-}
-
-// setSharedBound limits the capacity to bound, or ends that limit if bound is 0.
-func (e *Estimator) setSharedBound(now timeline.Instant, bound Rate) {
-	if bound != e.sharedBound {
-		e.sharedBound = bound
-		e.updateCapacity(now)
-	}
-}
-
-// IsShared reports whether a Sharing limits the path.
-func (e *Estimator) IsShared() bool { return e.sharedBound > 0 }
-
-// IsAtSharedBound reports whether that limit is what sets the capacity, so that a probe could not raise it.
-func (e *Estimator) IsAtSharedBound() bool { return e.capacity == e.sharedBound }
-
-// AssumeSharedBound makes the capacity from AssumeCapacity the bound of a shared bottleneck that another connection over the same link
-// has met. A new connection has no baseline, so it would take that congestion for its link's own loss, and answer it with more repairs.
-func (e *Estimator) AssumeSharedBound(now timeline.Instant) {
-	if !e.IsShared() {
-		e.hasAssumedBound = true
-		e.setSharedBound(now, max(e.capacity, minSharedRate))
-	}
 }

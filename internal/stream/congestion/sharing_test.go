@@ -138,6 +138,9 @@ func TestFullEgressLimitsViewersOfManyAddresses(t *testing.T) {
 	m.runFor(10 * time.Second)
 	m.lineRate = 100 * modelDemand / 3
 	m.checkLoad(t)
+	if bound := m.viewers[0].path.GetPrefixBound(); bound != 0 {
+		t.Errorf("the prefix's bound is %.0f kbit/s, expected 0, because other senders have their own egress", bound/Kbps)
+	}
 	if joiners := m.addViewers(1, 1000, 0, true); countLimited(joiners) != 1 {
 		t.Error("a joiner starts without a bound")
 	}
@@ -155,17 +158,21 @@ func TestLossThatTheLoadDoesNotCauseEndsItsLimit(t *testing.T) {
 	}
 }
 
-func TestBoundFromAnotherSenderHoldsAndThenLapses(t *testing.T) {
-	m := newSharingModel(1)
-	viewer := m.addViewers(1, 1, 0, false)[0]
-	viewer.path.AssumeCapacity(300 * Kbps)
-	viewer.path.AssumeSharedBound(m.now)
-	viewer.path.peak = 10 * modelDemand
-	if m.runFor(3 * time.Second); viewer.path.GetCapacity() > 300*Kbps {
-		t.Errorf("the capacity is %.0f kbit/s, expected at most 300", viewer.path.GetCapacity()/Kbps)
-	}
-	if m.runFor(20 * time.Second); viewer.path.IsShared() {
-		t.Error("the bound has not lapsed after 23 s")
+func TestBoundFromAnotherSenderLapsesOnlyOnAPathWithoutMarks(t *testing.T) {
+	for lossRate, isLasting := range map[float64]bool{0: false, 0.3: true} {
+		m := newSharingModel(1)
+		viewer := m.addViewers(1, 1, lossRate, false)[0]
+		viewer.path.SetForeignBound(m.now, 200*Kbps)
+		if m.runFor(3 * time.Second); viewer.path.GetCapacity() > 300*Kbps || viewer.path.GetPrefixBound() != 0 {
+			t.Errorf("the capacity is %.0f kbit/s and the prefix's bound %.0f, expected at most 300 and 0",
+				viewer.path.GetCapacity()/Kbps, viewer.path.GetPrefixBound()/Kbps)
+		}
+		if m.runFor(20 * time.Second); viewer.path.IsShared() != isLasting {
+			t.Errorf("at a loss rate of %v, the bound holds after 23 s: %t, expected %t", lossRate, !isLasting, isLasting)
+		}
+		if viewer.path.SetForeignBound(m.now, 0); viewer.path.IsShared() {
+			t.Error("the bound holds after the other sender has ended it")
+		}
 	}
 }
 
