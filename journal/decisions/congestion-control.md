@@ -155,12 +155,65 @@ of a policer from runs of losses, leaves the figures unchanged. The next suspect
 A session that keeps losing its large datagrams while small ones arrive sends each large one in two halves (`stream/halves.go`).
 In Chromium behind an MTU of 1,200 bytes, a student was measured to get 457 pictures in 30 s, against fewer than 20 before.
 
+## Closing the gap on recorded links
+
+A log of every packet on `verizon-evdo-a`, `tmobile-umts-a` and `wifi-restaurant-8` showed what entered a queue of over 500 ms: video was 34 to 47% of those
+bytes, audio with its headers 33 to 41%, events 8 to 11%, and handshakes up to 10%. I had expected the handshakes to come from joins. Most came from
+**standbys that were closed and dialed again**, about ten times in two minutes. A standby's answer had waited in a stall, the primary's next heartbeats had not, and the difference counted as the standby's lag.
+
+The table has each change by itself, on those three links, `verizon-evdo-b` and `att-lte-2016`, with 80 viewers. Before, they had 85.54% of the audio on time and 29.9% frozen.
+
+| Change | Audio | Frozen | Kept |
+|---|---|---|---|
+| An idle parent may lag by as much as a stall explains | +0.53 | −0.4 | Yes |
+| Delta headers for the audio of a stalling link | +0.63 | 0 | Yes |
+| Events wait once the window has been full for about 300 ms | +0.65 | −0.1 | Yes |
+| Video stays within 0.4 s of the recently acknowledged rate | +1.10 | +0.8 | With 0.6 s |
+| A window of 70 ms in place of 120 | +0.91 | +1.8 | No |
+| No audio while an acknowledgement proves a queue of 800 ms | +0.23 | −0.1 | No: it lost 0.5 on Wi-Fi |
+| **The four that were kept, together** | +1.87 | +0.3 | |
+| Those, with the byte window in place of the limit of 4,000 bytes a flush | +0.99 | −0.4 | No |
+
+The earlier limit in bytes had gained only 0.2. This one decays during a stall, so it acts when the window opens: one delivered packet used to release 14 KB into a link of 100 kbit/s.
+
+On seeds 11 to 13, all fourteen links have 95.50% and 11.8%, against T28's 94.86% and 13.1%. Eight of them have now been used for tuning, and the other six have little to gain.
+So the check on unseen traces uses the seven recorded *uplinks* as downlinks, with a baseline from 2c80981a. It has 95.36% and 14.3%, against limits of 94.38% and 16.1%. Those links met T28 before these changes too, with 95.08%.
+`wifi-restaurant-8` has not improved. It falls from 1.5 Mbit/s to 76 kbit/s within 100 ms, with 50 KB of the top layer in flight.
+
+## One school at several senders
+
+The overshoot at a policer and most of the frozen video had one cause. Students who had failed over in the first second, and those on stage, were at senders that
+served too few of them to find the line. In one run, eight students took 5 to 15 Mbit/s of 12.5 from the second relay, while the first held 40 at the floor.
+
+The bound that a client carried to its next parent acted once, and then grew for 20 s. It is replaced by a standing one, which follows the other parents' reports.
+Adopting it as the group's level would have restarted that level's growth, so that two senders would have held each other down. It therefore limits only that student, to 1.5 times the other bound.
+
+The rows have 50 students behind a policer, on eight seeds.
+
+| Step | Offered load | Frozen, % |
+|---|---|---|
+| Before | 0.80 to 1.03 | 30 |
+| Only the fairer video of the last row, with the old spread | 0.77 to 1.12 | 23 |
+| Only the standing bound | 0.84 to 0.96 | 20 |
+| With it, video starts at any shared bound, the low audio layer applies up to 400 kbit/s, and video uses a quarter of a bound beyond 300 kbit/s | 0.77 to 0.95 | 13 |
+| That, with bounds spread by a factor of 1.3 each way, in place of 1.6 (1.25 was kept) | 0.83 to 0.96 | 10 |
+
+A decrease to 0.87 in place of 0.8 lowered the frozen time from 10 to 7%. It was not kept, because a limit for loss that the load does not cause then lasted over 40 s.
+
+An independent, model-run test then spread the 50 students over 16 workers, which the scenario had not done (three seeds):
+
+| Step | Audio on time, % | Offered load |
+|---|---|---|
+| All of the above | 96.35 | 1.62 to 2.78 |
+| A prefix's baselines stand still while it has any evidence | 98.84 | 0.88 to 1.96 |
+| And another sender's bound counts as a known bottleneck | 100 | 0.84 to 0.87 |
+
 ## What remains
 
-- A group is one worker's view. A school whose students are spread over many workers has small groups, which need stronger evidence, and
-  so take more than their share from a large one. With one student at a worker, only the window and the estimator act. The standby
-  already hears the other relay's bound in each report, so the client could pass that on continuously.
+- **A student who is alone at a worker gives it no evidence.** With 50 students on 24 relays the load is 1.3, and on 64 workers over 3 (`school-on-many-relays.yaml`). That is how a large class spreads a school.
+  Letting one path count as a group, when it had both a standing queue and 10 points more loss than its baseline, left the load at 2.1 to 2.8. The students fail over during the collapse, and each new connection takes the
+  congestion for its baseline. Placement could keep a prefix on one or two relays, which is the case that passes. Otherwise the client must keep the baseline.
 - If most viewers of one prefix share a bottleneck, the others of that prefix are limited with them.
 - Loss that hits a whole group at once without being congestion, such as that of a faulty switch, stops its video for some seconds, until
   the baselines have absorbed it.
-- A join during a stall still repeats its handshake every 100 ms. On `tmobile-umts-a` that loses about 4.6% of the audio.
+- A join during a stall still repeats its handshake every 100 ms.

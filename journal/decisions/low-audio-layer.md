@@ -85,3 +85,18 @@ the speech that arrives. No row meets T2 on fair links together with T5's median
 I chose the speech. The pictures are still better than in the first row.
 
 With the page's rates of 17 and 12 kbit/s, and a miss rate of 0.1%, the medians were 289 and 286 ms, and 97.2 and 99.3% of the handoffs had no skip.
+
+## A speaker's uplink, again
+
+"Both" was the wrong choice for the narrowest uplinks. While such a speaker talks, four or five copies of 125 bytes take 250 of its 450 kbit/s, and its video waits for the pauses.
+The rows are from 60 seeds of `narrow-stage.yaml`, for speakers at 450 kbit/s with 25 to 40% loss (simulated).
+
+| Change | Frames on time at clean viewers, % (90) | Frozen, % (10) | T5, % |
+|---|---|---|---|
+| Before | 79.7 | 11.2 | 98.73 |
+| The camera's bitrate is halved | 81.9 | 9.8 | 98.70 |
+| **Only the low layer while capacity × (1 − 2 × loss) is under 300 kbit/s** | 93.3 | 1.8 | 99.20 |
+| Both changes | 93.9 | 1.7 | 99.22 |
+
+The price is that listeners and the recording get the low layer of such a speaker, or of such a teacher. Sending only the copies in the low layer would give a recording a mixture that sounds no better (0.975 against 0.974).
+The change also ends the drift of K142's reproduction, which now has a voice without the layer.

@@ -46,3 +46,34 @@ In Chromium, a new configuration takes a VP8 encoder from 155 to 70 and back to 
 All tuning above had nobody on stage. `teacher-uplink.yaml` promotes a student every 3 s, and listeners on stage play fewer of the teacher's frames behind a full uplink.
 With 12 viewers in each class, it **failed** T30 with 97.6 to 99.5% (nine seeds). With the 45 viewers of the run that found the problem, it gives 99.06 to 99.7% (three new seeds), and the file now has 45.
 Without a stage it gives 99.3 to 99.8%. All of these are simulated.
+
+## Discardable frames behind a keyframe
+
+The file has 12 viewers and nine seeds again, because the larger classes only hid the miss. I had blamed late keyframes. A log of each frame at the listeners on stage showed that
+1% of their frames were late, and 9% were *absent*. Those were discardable frames, which yielded to the later reference frames while a keyframe drained, and so arrived out of order.
+
+| 1 Mbit/s, 12 viewers, four seeds | Frames on time, % |
+|---|---|
+| Before | 98.08 |
+| A publisher sends in the order of capture | 99.61 |
+| That, and the voice waits for a late keyframe at once | 99.65 |
+
+The order of capture on every uplink raised the frozen time of speakers at 450 kbit/s and over 25% loss from 11.2 to 14.5%, so it applies only below 5% loss and a backlog of 300 ms.
+The same order on viewers' downlinks gained nothing. The suite now has 99.4 to 99.7% at every cap.
+
+## Policers, measured again
+
+The loss of a tenth of the frames no longer occurs. Each cell has the frames on time in % and the megabytes played, over 70 s and four seeds.
+
+| Cap and bucket | 0.7 Mbit/s, 50 ms | 0.7, 300 ms | 1, 50 ms | 1, 300 ms | 2, 50 ms | 2, 300 ms |
+|---|---|---|---|---|---|---|
+| 35f0f1e9 | 98.1; 11 | 95.6; 3 | 97.9; 14 | 94.9; 4 | 99.3; 31 | 99.6; 34 |
+| Now | 96.4; 12 | 96.2; 12 | 98.5; 15 | 99.2; 18 | 99.7; 33 | 99.6; 34 |
+| The bound doubles in 12 s, in place of 3 (rejected) | 92.9; 12 | 93.9; 13 | 97.6; 17 | 99.5; 19 | 99.5; 33 | 99.6; 34 |
+
+The first column is still worse than the release. Frames are lost only when the bound has grown past the policer and the upper layer is dropped, for about 0.7 s each time.
+A slower growth prolongs that overload before it is detected. `teacher-behind-policer.yaml` is the expected failure.
+
+## The shared screen
+
+Its schedule already kept a bitrate by skipping pictures, so it now takes the camera's bitrates at each tick. The encoders keep their own, because blurred text is worth less than late text. Keyframes are never skipped.

@@ -48,6 +48,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K55", path: directory + "downlink-collapse-behind-deep-queue.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K55", path: directory + "stage-at-100-kbits.yaml", metric: "stage_teacher_audio_on_time"},
 		{bugID: "K55", path: directory + "strokes-at-100-kbits.yaml", metric: "teacher_audio_on_time"},
+		{bugID: "K55", path: directory + "school-on-many-relays.yaml", metric: "offered_load"},
 		{bugID: "K56", path: directory + "full-relays-lose-cpu-time.yaml", metric: "admitted_teacher_audio_on_time"},
 		{bugID: "K57", path: directory + "handoff-skip-lossy-downlink.yaml", metric: "narrow_handoffs_without_skip"},
 		{bugID: "K57", path: directory + "handoffs-on-varying-links.yaml", metric: "handoffs_without_gap"},
