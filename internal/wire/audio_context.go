@@ -40,25 +40,33 @@ func (c *AudioContext) recordFrame(f *Frame) {
 }
 
 // AppendAudio appends the audio frame that AppendFrame has encoded as chunk, in at most as many bytes.
+// A relay calls it for every copy of every frame that it sends, so it decodes only the fields that a delta replaces.
 func (c *AudioContext) AppendAudio(dst, chunk []byte) []byte {
-	reader := codec.NewReader(chunk)
-	f := ReadFrame(&reader)
+	slot, flagsSize := GetChunkSlot(chunk), 1
+	if slot != class.TeacherSlot && chunk[0]&frameRoleFlag != 0 {
+		flagsSize++
+	}
+	if slot >= class.SlotCount || len(chunk) < flagsSize {
+		return append(dst, chunk...)
+	}
+	reader, header := codec.NewReader(chunk[flagsSize:]), audioHeader{stream: StreamID{Slot: slot}, isValid: true}
+	header.sequence, header.capture = readPosition(&reader, &header.stream)
 	if reader.Err() != nil {
 		return append(dst, chunk...)
 	}
-	base := c[f.Stream.Slot]
-	c.recordFrame(&f)
-	distance := int8(f.Sequence - base.sequence)
-	residual := int64(f.Capture - base.predictCapture(distance))
-	if !base.isValid || base.stream != f.Stream || base.sequence+uint32(distance) != f.Sequence ||
+	base := c[slot]
+	c[slot] = header
+	distance := int8(header.sequence - base.sequence)
+	residual := int64(header.capture - base.predictCapture(distance))
+	if !base.isValid || base.stream != header.stream || base.sequence+uint32(distance) != header.sequence ||
 		max(residual, -residual) > maxCaptureResidual {
 		return append(dst, chunk...)
 	}
 	dst = append(dst, chunk[0]|deltaTrack)
-	if f.hasPauseByte() {
-		dst = append(dst, f.PauseLength)
+	if flagsSize > 1 {
+		dst = append(dst, chunk[1])
 	}
-	return f.appendPayload(binary.AppendVarint(append(dst, byte(distance)), residual))
+	return append(binary.AppendVarint(append(dst, byte(distance)), residual), chunk[len(chunk)-reader.Len():]...)
 }
 
 // ReadChunk is the function ReadChunk for a datagram that may hold delta frames.

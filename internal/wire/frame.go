@@ -198,14 +198,18 @@ func (f *Frame) readFlags(first byte, r *codec.Reader) {
 	}
 }
 
+// readPosition decodes the fields that follow a frame's flags. It completes stream, whose Slot is set.
+func readPosition(r *codec.Reader, stream *StreamID) (sequence uint32, capture timeline.ClassTime) {
+	if stream.Slot != class.TeacherSlot {
+		stream.Grant = readEventIndex(r)
+	}
+	stream.Incarnation = uint32(r.ReadUint(math.MaxUint32))
+	return uint32(r.ReadUint(math.MaxUint32)), readClassTime(r)
+}
+
 func readFrameAfter(first byte, r *codec.Reader) (f Frame) {
 	f.readFlags(first, r)
-	if f.Stream.Slot != class.TeacherSlot {
-		f.Stream.Grant = readEventIndex(r)
-	}
-	f.Stream.Incarnation = uint32(r.ReadUint(math.MaxUint32))
-	f.Sequence = uint32(r.ReadUint(math.MaxUint32))
-	f.Capture = readClassTime(r)
+	f.Sequence, f.Capture = readPosition(r, &f.Stream)
 	if f.IsAudio() {
 		f.Silent = first&frameFlag != 0
 		f.readAudioPayload(r)
