@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// Subscribers take the phases in groups, which share their blocks and find the code in the CPU's caches.
+	// The subscribers of one class take the phases in groups, which share their blocks and find the class's frames in the CPU's caches.
 	phaseGroupSize = 32
 	// maxOffsetSize viewers of the reference mix take about 6 ms of each lossyTick, which causes no lag.
 	maxOffsetSize = 600
@@ -22,16 +22,26 @@ var phaseOffsets = [...]time.Duration{0, 2 * WakeInterval, WakeInterval, 3 * Wak
 // blocks, parity and cold caches of its own, so one is filled before the next is used (journal/decisions/tick-length.md#fewer-phases).
 type phaseTable struct {
 	offsetSizes [len(phaseOffsets)]int
+	// classCount counts the classes that have had a subscriber.
+	classCount int
 	// pacedCount counts the subscribers that have been given a phase of their own.
 	pacedCount int
 }
 
-// addSubscriber returns the phase of the server's addedCount-th subscriber.
-func (t *phaseTable) addSubscriber(addedCount int) time.Duration {
+// classPhases is one class's state in a phaseTable. The classes start at consecutive phases, and each group takes the next one.
+type classPhases struct{ firstGroup, addedCount int }
+
+// addSubscriber returns the phase of a new subscriber of class.
+func (t *phaseTable) addSubscriber(class *classPhases) time.Duration {
+	if class.addedCount == 0 {
+		class.firstGroup = t.classCount
+		t.classCount++
+	}
+	class.addedCount++
 	limit := max(slices.Min(t.offsetSizes[:])+1, maxOffsetSize)
 	index := slices.IndexFunc(t.offsetSizes[:], func(size int) bool { return size < limit })
 	t.offsetSizes[index]++
-	return time.Duration(addedCount/phaseGroupSize)*lossyTick%phasePeriod + phaseOffsets[index]
+	return time.Duration(class.firstGroup+class.addedCount/phaseGroupSize)*lossyTick%phasePeriod + phaseOffsets[index]
 }
 
 func (t *phaseTable) removeSubscriber(phase time.Duration) {

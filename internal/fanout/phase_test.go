@@ -6,11 +6,14 @@ import (
 )
 
 func TestPhasesAreFewUntilTheServerFillsAndThenEven(t *testing.T) {
-	var table phaseTable
+	var (
+		table phaseTable
+		class classPhases
+	)
 	sizes := map[time.Duration]int{}
 	expectedPhaseCounts := map[int]int{500: 6, 1000: 12, 3840: 24}
 	for count := 1; count <= 3840; count++ {
-		sizes[table.addSubscriber(count)]++
+		sizes[table.addSubscriber(&class)]++
 		if expected := expectedPhaseCounts[count]; expected != 0 && len(sizes) != expected {
 			t.Errorf("%d subscribers have %d phases, expected %d", count, len(sizes), expected)
 		}
@@ -21,7 +24,20 @@ func TestPhasesAreFewUntilTheServerFillsAndThenEven(t *testing.T) {
 		}
 	}
 	table.removeSubscriber(50 * time.Millisecond)
-	if phase := table.addSubscriber(3841); phase%lossyTick != 10*time.Millisecond {
+	if phase := table.addSubscriber(&class); phase%lossyTick != 10*time.Millisecond {
 		t.Errorf("phase = %v, expected the offset of the removed subscriber", phase)
+	}
+}
+
+func TestClassesThatJoinTogetherHaveOnePhaseForEachGroup(t *testing.T) {
+	var (
+		table   phaseTable
+		classes [3]classPhases
+	)
+	for count := range (phaseGroupSize - 1) * len(classes) {
+		index := count % len(classes)
+		if phase, expected := table.addSubscriber(&classes[index]), time.Duration(index)*lossyTick; phase != expected {
+			t.Fatalf("subscriber %d, of class %d, has the phase %v, expected %v", count, index, phase, expected)
+		}
 	}
 }
