@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ type tickMedia struct {
 	videoSizes []int
 	audioCount int
 	audioQueue QueueID
+	// bundleSize, if positive, makes the link one that gets large blocks, and its audio in bundles of that many frames.
+	bundleSize int
 }
 
 // flushMedia returns the sizes of the datagrams, and the number of audio frames in the first. It checks that every frame arrives and
@@ -24,11 +27,17 @@ func flushMedia(t *testing.T, capacity congestion.Rate, media tickMedia) (sizes 
 	session, frameCount := &p.sender.session, 0
 	session.Path.AssumeCapacity(capacity)
 	p.receiver.handle = func(*wire.Chunk) { frameCount++ }
+	session.mtu.isLarge = media.bundleSize > 0
+	for index := 0; index < media.audioCount; index += max(media.bundleSize, 1) {
+		chunk := wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)})
+		if media.bundleSize == 0 {
+			session.QueueChunk(media.audioQueue, chunk, p.sender.getNow())
+		} else {
+			session.QueueAudioBundle(media.audioQueue, bytes.Repeat(chunk, min(media.bundleSize, media.audioCount-index)), p.sender.getNow())
+		}
+	}
 	for _, size := range media.videoSizes {
 		p.queueVideo(0, size)
-	}
-	for range media.audioCount {
-		session.QueueChunk(media.audioQueue, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
 	}
 	session.Flush(p.sender.getNow(), Annotations{})
 	var expectedDelay time.Duration
@@ -84,13 +93,32 @@ func TestTickTakesOneSegmentedSendAfterItsLeadingAudio(t *testing.T) {
 	const maxAudioChunkSize = 90
 	for _, media := range largeTicks {
 		sizes, audioCount := flushMedia(t, 5000*congestion.Kbps, media)
-		// The leading datagram has all the teacher's audio that fits, and is not padded to the shards' size.
+		// The leading datagram has all the teacher's audio that fits, and is padded to the shards' size only if it is full.
 		hasRoom := audioCount < media.audioCount && sizes[0]+maxAudioChunkSize <= sizes[1]
-		if audioCount == 0 || hasRoom || sizes[0] >= sizes[1] || sizes[0] > maxAudioChunkSize*media.audioCount {
+		isPaddedEarly := audioCount == media.audioCount && sizes[0] == sizes[1]
+		if audioCount == 0 || hasRoom || isPaddedEarly || sizes[0] > sizes[1] || sizes[0] > maxAudioChunkSize*media.audioCount {
 			t.Errorf("%+v: datagram sizes = %v, with %d audio frames in the first, expected the audio first", media, sizes, audioCount)
 		}
 		if !isOneSegmentedSend(sizes[1:]) {
 			t.Errorf("%+v: datagram sizes = %v, expected equal ones after the first", media, sizes)
+		}
+	}
+}
+
+func TestCleanTickTakesOneSendThatStartsWithItsAudio(t *testing.T) {
+	for audioCount := 1; audioCount <= 20; audioCount++ {
+		for videoSize := 3000; videoSize < 4500; videoSize += 97 {
+			media := tickMedia{videoSizes: []int{videoSize}, audioCount: audioCount, bundleSize: 4}
+			sizes, leadingAudioCount := flushMedia(t, 5000*congestion.Kbps, media)
+			totalSize := 0
+			for _, size := range sizes {
+				totalSize += size
+			}
+			if maxSize := videoSize + 85*audioCount + 16*len(sizes); !isOneSegmentedSend(sizes) ||
+				leadingAudioCount < min(audioCount, 8) || totalSize > maxSize {
+				t.Errorf("%+v: datagram sizes = %v, with %d audio frames in the first, expected one send of at most %d bytes",
+					media, sizes, leadingAudioCount, maxSize)
+			}
 		}
 	}
 }

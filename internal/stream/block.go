@@ -20,20 +20,22 @@ type BlockContent struct {
 }
 
 // NewBlock returns the block of these encoded frames, which total at most wire.MaxBlockSize bytes. It retains frames. Its shards
-// are as small as their number allows, which makes parity cheap.
+// fit every path, and are as small as their number allows, which makes parity cheap.
 func NewBlock(frames [][]byte, content BlockContent) *Block {
-	size := sumSizes(frames)
-	paddedSize, sourceCount := erasure.GetPaddedSize(size, wire.MaxShardSize)
-	return &Block{erasure.NewEncoder(frames, sourceCount, paddedSize/sourceCount), content, paddedSize - size}
+	return NewSizedBlock(frames, content, getEvenShardSize(sumSizes(frames), wire.MaxShardSize))
 }
 
-// NewLargeBlock is NewBlock with shards of wire.LargeShardSize. The last one is sent without its padding, which
-// leaves the rest of that datagram to the audio. Queue it only on a session whose UsesLargeBlocks is true.
-func NewLargeBlock(frames [][]byte, content BlockContent) *Block {
+// NewSizedBlock is NewBlock with shards of shardSize bytes, which is a result of Session.ChooseShardSize.
+func NewSizedBlock(frames [][]byte, content BlockContent, shardSize int) *Block {
 	size := sumSizes(frames)
-	shardSize := min(size, wire.LargeShardSize)
 	sourceCount := (size + shardSize - 1) / shardSize
 	return &Block{erasure.NewEncoder(frames, sourceCount, shardSize), content, sourceCount*shardSize - size}
+}
+
+// getEvenShardSize returns the size of the fewest equal shards of at most maxShardSize bytes that hold size bytes.
+func getEvenShardSize(size, maxShardSize int) int {
+	paddedSize, sourceCount := erasure.GetPaddedSize(size, maxShardSize)
+	return paddedSize / sourceCount
 }
 
 func sumSizes(frames [][]byte) (size int) {
@@ -43,11 +45,12 @@ func sumSizes(frames [][]byte) (size int) {
 	return size
 }
 
-// getShardHeader returns the header of the shard at index of the block, which has this number in its session.
+// getShardHeader returns the header of the shard at index of the block, which has this number in its session. Padding beyond that
+// of an even division is not sent, which leaves the rest of the last source shard's datagram to the audio.
 func (b *Block) getShardHeader(number uint32, index int) wire.ShardHeader {
 	sourceCount, shardSize := b.encoder.GetSourceCount(), b.encoder.GetShardSize()
 	header := wire.ShardHeader{Block: uint16(number), Index: uint8(index), SourceCount: uint8(sourceCount), DataSize: uint16(shardSize)}
-	if index == sourceCount-1 && shardSize == wire.LargeShardSize && b.paddingSize > wire.OmissionHeaderSize {
+	if index == sourceCount-1 && b.paddingSize >= max(sourceCount, wire.OmissionHeaderSize+1) {
 		header.DataSize, header.OmittedSize = uint16(shardSize-b.paddingSize), uint16(b.paddingSize)
 	}
 	return header

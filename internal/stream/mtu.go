@@ -58,7 +58,7 @@ func (s *Session) recordSizeOutcome(packet *sentPacket, state packetState) {
 	}
 }
 
-// UsesLargeBlocks reports whether new blocks should come from NewLargeBlock.
+// UsesLargeBlocks reports whether new blocks may have shards of up to wire.LargeShardSize.
 func (s *Session) UsesLargeBlocks() bool { return s.mtu.isLarge && s.benefitsFromLargeBlocks() }
 
 // benefitsFromLargeBlocks holds for a clean and wide audience link. Elsewhere, larger parity shards and

@@ -109,11 +109,9 @@ func makePayload(sequence uint32, size int) []byte {
 func (p *pair) queueVideo(sequence uint32, size int) {
 	frame := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Sequence: sequence, Payload: makePayload(sequence, size)}
 	track := wire.GetVideoBit(0, 0)
-	newBlock := NewBlock
-	if p.sender.session.UsesLargeBlocks() {
-		newBlock = NewLargeBlock
-	}
-	block := newBlock([][]byte{wire.AppendFrame(nil, &frame)}, BlockContent{Tracks: track, References: track})
+	encoded := wire.AppendFrame(nil, &frame)
+	shardSize := p.sender.session.ChooseShardSize(len(encoded), 0)
+	block := NewSizedBlock([][]byte{encoded}, BlockContent{Tracks: track, References: track}, shardSize)
 	p.sender.session.QueueBlock(p.sender.getNow(), block, 0, p.sender.getNow().Add(p.sender.session.Policy.Delay))
 }
 

@@ -24,30 +24,48 @@ func (s *LowAudioSwitch) SelectsLow(now timeline.Instant, session *stream.Sessio
 	return now < s.lowUntil
 }
 
-// audioLayers holds each layer of a frame as a chunk of its own, for the people who get only one.
-type audioLayers struct{ full, low []byte }
+// audioSlabSize holds about a quarter of a second of three voices. Frames that lie together load into the CPU's caches together.
+const audioSlabSize = 8 << 10
 
-// encodeLayers returns nil for a frame without a low layer.
-func encodeLayers(frame *wire.Frame) *audioLayers {
-	if frame.LowSize == 0 {
-		return nil
+// encodeAudio sets the chunks of added to those of frame.
+func (b *Buffer) encodeAudio(added *entry, frame *wire.Frame) {
+	if size := 2*len(frame.Payload) + 3*maxFrameHeaderSize; cap(b.audioSlab) < size {
+		b.audioSlab = make([]byte, 0, max(size, audioSlabSize))
 	}
-	const maxHeaderSize = 32
-	full, low := frame.GetFullLayer(), frame.GetLowLayer()
-	encoded := wire.AppendFrame(make([]byte, 0, len(frame.Payload)+2*maxHeaderSize), &full)
-	return &audioLayers{full: encoded, low: wire.AppendFrame(encoded[len(encoded):], &low)}
+	chunks := wire.AppendFrame(b.audioSlab, frame)
+	added.encoded = chunks
+	if frame.LowSize > 0 {
+		full, low := frame.GetFullLayer(), frame.GetLowLayer()
+		chunks = wire.AppendFrame(chunks, &full)
+		added.lowStart = uint16(len(chunks))
+		chunks = wire.AppendFrame(chunks, &low)
+		added.encoded, added.lowEnd = chunks[:len(added.encoded)], uint16(len(chunks))
+	}
+	b.audioSlab = chunks[len(chunks):]
+}
+
+// getAudioLayer returns the chunk with only the low or only the full layer. A frame without a low layer has just one chunk.
+func (e *entry) getAudioLayer(isLow bool) []byte {
+	switch {
+	case e.lowEnd == 0:
+		return e.encoded
+	case isLow:
+		return e.encoded[e.lowStart:e.lowEnd]
+	default:
+		return e.encoded[len(e.encoded):e.lowStart]
+	}
+}
+
+func (f *Feed) selectsLowAudio(now timeline.Instant) bool {
+	return f.mode == ModeViewer && !f.KeepsFullAudio && f.lowAudio.SelectsLow(now, f.session)
 }
 
 // selectAudioChunk returns both layers of frame for a node, and one for a person.
-func (f *Feed) selectAudioChunk(now timeline.Instant, frame *entry) []byte {
-	switch {
-	case frame.layers == nil || f.mode != ModeViewer:
+func (f *Feed) selectAudioChunk(frame *entry, isLow bool) []byte {
+	if f.mode != ModeViewer {
 		return frame.encoded
-	case !f.KeepsFullAudio && f.lowAudio.SelectsLow(now, f.session):
-		return frame.layers.low
-	default:
-		return frame.layers.full
 	}
+	return frame.getAudioLayer(isLow)
 }
 
 func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, queueID stream.QueueID) {
@@ -56,12 +74,13 @@ func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, queueID str
 		return
 	}
 	audio := &f.buffer.audio
+	isLow := cursor.index != audio.End() && f.selectsLowAudio(now)
 	for cursor.index = audio.ClampIndex(cursor.index); cursor.index != audio.End(); cursor.index++ {
 		frame := audio.At(cursor.index)
 		isTeacher := frame.slot == class.TeacherSlot
 		if isTeacher == (queueID == stream.TeacherAudioQueue) && frame.capture >= cursor.from &&
 			!f.isExcluded(frame) && !wire.IsHeld(f.held, frame.slot, frame.sequence) {
-			f.session.QueueAudio(queueID, f.selectAudioChunk(now, frame), f.buffer.getLocalTime(now, frame.capture), frame.isSentOnce)
+			f.session.QueueAudio(queueID, f.selectAudioChunk(frame, isLow), f.buffer.getLocalTime(now, frame.capture), frame.isSentOnce)
 		}
 	}
 }

@@ -18,7 +18,7 @@ func TestFeedSelectsTheAudioLayerOfItsLink(t *testing.T) {
 	buffer.AddFrame(now, &wire.Frame{LowSize: 3, Payload: []byte("full+low")}, false)
 	buffer.AddFrame(now, &wire.Frame{Sequence: 1, Payload: []byte("only")}, false)
 	getPayload := func(feed *Feed, at timeline.Instant, index uint32) string {
-		reader := codec.NewReader(feed.selectAudioChunk(at, buffer.audio.At(index)))
+		reader := codec.NewReader(feed.selectAudioChunk(buffer.audio.At(index), feed.selectsLowAudio(at)))
 		return string(wire.ReadFrame(&reader).Payload)
 	}
 	for name, test := range map[string]struct {

@@ -108,7 +108,7 @@ func (b *blockBuilder) finishBlocks() {
 		}
 		// Cached frames are past their own deadline, but the frames that depend on them are not.
 		origin := max(buffer.getLocalTime(b.now, buffer.video.At(block.first).capture), b.now.Add(-session.Policy.Delay/2))
-		shared := buffer.getBlock(block.first, block.members, session.UsesLargeBlocks())
+		shared := buffer.getBlock(block.first, block.members, session.ChooseShardSize(int(block.size), len(buffer.heartbeat)))
 		session.QueueBlock(b.now, shared, block.priority, origin.Add(session.Policy.Delay))
 		*block = openBlock{}
 	}
