@@ -28,7 +28,8 @@ func TestStudentsBehindOneLinkStopVideoThatDelaysItByOverASecond(t *testing.T) {
 	}
 }
 
-// countFramesOnSharedLink returns the audio frames that the students play from 5 to 25 s after their link's capacity has fallen.
+// countFramesOnSharedLink returns how many the students play of the audio frames that are due from 5 to 25 s after their link's capacity
+// has fallen. It selects them by capture time, so that a falling playout delay hides no loss and a rising one counts as none.
 func countFramesOnSharedLink(t *testing.T, joinDelay, queueDepth time.Duration) int {
 	c, teacher := startClass(t, clusterOptions{})
 	c.sharedLink = netem.NewLink(netem.Profile{Up: cleanLink, Down: cleanLink}, 1)
@@ -36,15 +37,17 @@ func countFramesOnSharedLink(t *testing.T, joinDelay, queueDepth time.Duration) 
 	students := c.joinStudents(sharingStudentCount, cleanLink)
 	teacher.videoSize = 4000
 	c.RunFor(5 * time.Second)
+	start := students[0].played[len(students[0].played)-1].Capture.Add(5 * time.Second)
 	c.sharedLink.Down.SetParams(c.GetTime(), netem.Params{Delay: cleanLink.Delay, BitsPerSecond: 6e6, QueueDepth: queueDepth})
-	c.RunFor(5 * time.Second)
-	countPlayedFrames := func() (count int) {
-		for _, student := range students {
-			count += len(student.played)
+	// No frame plays more than half a second later than at the delay of a clean link.
+	c.RunFor(25500 * time.Millisecond)
+	count := 0
+	for _, student := range students {
+		for _, frame := range student.played {
+			if frame.Capture > start && frame.Capture <= start.Add(20*time.Second) {
+				count++
+			}
 		}
-		return count
 	}
-	before := countPlayedFrames()
-	c.RunFor(20 * time.Second)
-	return countPlayedFrames() - before
+	return count
 }
