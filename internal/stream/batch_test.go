@@ -33,7 +33,8 @@ func flushMedia(t *testing.T, capacity congestion.Rate, media tickMedia) (sizes 
 		if media.bundleSize == 0 {
 			session.QueueChunk(media.audioQueue, chunk, p.sender.getNow())
 		} else {
-			session.QueueAudioBundle(media.audioQueue, bytes.Repeat(chunk, min(media.bundleSize, media.audioCount-index)), p.sender.getNow())
+			bundle := bytes.Repeat(chunk, min(media.bundleSize, media.audioCount-index))
+			session.QueueAudioBundle(media.audioQueue, bundle, p.sender.getNow())
 		}
 	}
 	for _, size := range media.videoSizes {
