@@ -138,7 +138,9 @@ type Phase = participant.Phase
 //	    RoundTripTime time.Duration
 //	    LossRate      float64
 //	    Node          link.NodeID
-//	    HandCount     uint32
+//	    // MissedAudio is the teacher's audio that playout has passed over. It counts a gap at its end.
+//	    MissedAudio time.Duration
+//	    HandCount   uint32
 //	    // ViewerCount is the number of students in the class, and OnTimeCount the number of those who
 //	    // missed at most 1% of the teacher's audio in the last seconds. Only the teacher gets them.
 //	    ViewerCount, OnTimeCount uint32
@@ -345,6 +347,8 @@ type Refusal = class.Refusal
 //	    HasStarted bool
 //	    // IsDormant is internal to gateways.
 //	    IsDormant bool
+//	    // ViewerCodeKey is a secret of the gateways.
+//	    ViewerCodeKey ViewerCodeKey
 //	    Schedule
 //	}
 //	func (c Class) GetCreationTime() time.Time
@@ -385,8 +389,10 @@ type Fingerprint = credential.Fingerprint
 //	    Ticket      string
 //	    ICEPassword string
 //	    // SessionToken replaces a teacher's or moderator's token in requests that name Class.ID, also after that token has
-//	    // expired. It cannot join.
+//	    // expired. It cannot join. A student's only plays the recording and reports quality.
 //	    SessionToken string
+//	    // ViewerCode is set for a student of a class with HasViewerCode. A page shows it over the board and the video.
+//	    ViewerCode string
 //	    // RequestKey signs a student's requests. See link.SignRequest.
 //	    RequestKey string
 //	    // RejoinProof is for Request.RejoinProof. Unlike the ticket, it reaches no relay.
@@ -396,6 +402,9 @@ type Fingerprint = credential.Fingerprint
 //	    Relays []Endpoint
 //	    // Cores lists the primary core first.
 //	    Cores []Endpoint
+//	    // TURNURLs lists TURN servers for a client that reaches no node directly, the nearest first. Their username is Ticket, and their
+//	    // credential ICEPassword.
+//	    TURNURLs []string
 //	    // IsProvisional is set if the gateway does not reach the class's shard, so that Class.LogEpoch may be outdated.
 //	    IsProvisional bool
 //	    // GatewayURLs has the first of Health.GatewayURLs, for a client that knows no gateway to ask for its TicketStatus.

@@ -89,6 +89,7 @@ type Client struct {
 	// statusGateways answer checkTicket.
 	statusGateways []*api.Client
 	options        Options
+	loop           *transport.Loop
 	endpoint       *transport.Endpoint
 	callbacks      chan func()
 	// session is canceled, with the reason as its cause, when the client closes.
@@ -102,6 +103,8 @@ type Client struct {
 	participant currentParticipant
 	answers     map[uint32]chan<- class.Answer
 	rejoin      rejoinState
+	// qualityReporter belongs to the event loop too. It is nil unless a student has joined with a token.
+	qualityReporter *qualityReporter
 
 	mutex sync.Mutex
 	phase Phase
@@ -153,6 +156,7 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 		class:        reply.Class,
 		gateways:     gateways,
 		options:      options,
+		loop:         loop,
 		endpoint:     loop.NewEndpoint(dialConfig),
 		callbacks:    make(chan func(), callbackQueueLength),
 		loopDone:     make(chan struct{}),
@@ -184,6 +188,9 @@ func (c *Client) startParticipant() {
 	c.participant.Participant, c.answers = participant.New(config, c.endpoint, output{c}), make(map[uint32]chan<- class.Answer)
 	if c.options.OnEncryptedSlide != nil {
 		c.participant.ObserveEncryptedSlides(output{c}.handleEncryptedSlide)
+	}
+	if c.identity.Role == auth.RoleStudent && len(c.gateways) > 0 {
+		c.startQualityReports()
 	}
 }
 

@@ -35,6 +35,11 @@ func (o output) PlayAudio(_ Instant, frame *Frame, rate float64) {
 }
 
 func (o output) PlayVideo(_ Instant, frame *Frame, display bool) {
+	if reporter := o.client.qualityReporter; reporter != nil && display && frame.Stream.Slot == class.TeacherSlot {
+		reporter.useMeter(func(meter *qualityMeter) {
+			meter.addPicture(readWallClock(), frame.Stream.Track.GetLayer(), frame.IsScreen)
+		})
+	}
 	if callback := o.client.options.OnVideo; callback != nil {
 		clone := cloneFrame(frame)
 		o.queueCallback(func() { callback(clone, display) })

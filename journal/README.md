@@ -235,6 +235,7 @@ Decisions:
 - [A rollback needs every replica](decisions/rollback-needs-every-replica.md)
 - [A restore never chooses between backups](decisions/restore-file-order.md)
 - [One class ID has one history, and erasures and deletions are tombstones](decisions/one-history.md)
+- [Quality records for each student and minute](decisions/quality-records.md)
 
 Bugs:
 

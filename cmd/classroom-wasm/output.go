@@ -134,6 +134,7 @@ func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
 	w.WriteDecimal("roundTripTimeMs", status.RoundTripTime.Seconds()*1000)
 	w.WriteDecimal("lossRate", status.LossRate)
 	w.WriteInt("handCount", int64(status.HandCount))
+	w.WriteInt("missedAudioMs", status.MissedAudio.Milliseconds())
 	w.WriteBool("hasQuorum", status.HasQuorum)
 	w.WriteBool("hasGrant", status.HasGrant)
 	w.WriteBool("hasTakenOver", o.model.State.Epoch.Teacher == config.Identity.Session)

@@ -69,6 +69,7 @@ type classCommand struct {
 	End    endClassCommand    `cmd:"" help:"End a class."`
 
 	Usage      usageCommand         `cmd:"" help:"Print the bytes and viewer-minutes of a running or ended class."`
+	Quality    qualityCommand       `cmd:"" help:"Group the students' quality records by carrier, city, browser or relay."`
 	Attendance attendanceCommand    `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
 	Ended      endedClassesCommand  `cmd:"" help:"List the ended classes, the newest first."`
 	Audit      auditCommand         `cmd:"" help:"Show who created, ended or deleted a class, and who excluded or readmitted students."`

@@ -49,6 +49,6 @@ func (c *usageCommand) Run(ctx context.Context, parent *classCommand) error {
 		if err != nil {
 			return err
 		}
-		return printTable([]string{"SENT BYTES\tVIEWER MINUTES", fmt.Sprintf("%d\t%.1f", usage.SentBytes, usage.ViewerMinutes)})
+		return printReport(false, nil, []string{usageHeadings, formatUsage(usage.UsageTotals)}, usage.Gaps)
 	})
 }

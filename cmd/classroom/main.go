@@ -20,24 +20,25 @@ type commandLine struct {
 	LogFormat string           `default:"text" enum:"text,json" env:"CLASSROOM_LOG_FORMAT" help:"One of ${enum}."`
 	Version   kong.VersionFlag `help:"Print the version."`
 
-	Dev       devCommand       `cmd:"" help:"Run a cluster on loopback with a demo class."`
-	Init      initCommand      `cmd:"" help:"Create the cluster file, certificates and keys for a list of machines."`
-	Add       addCommand       `cmd:"" help:"Add a machine's nodes to the cluster file."`
-	Export    exportCommand    `cmd:"" help:"Write the files that one machine needs, and print the names of its nodes."`
-	Key       keyCommand       `cmd:"" help:"Take one step of a key rotation."`
-	Status    statusCommand    `cmd:"" help:"Show every node, Raft group and class. Fails if there is a problem."`
-	Selftest  selftestCommand  `cmd:"" help:"Hold a short class through every gateway."`
-	Drain     drainCommand     `cmd:"" help:"Make a core or relay hand over its viewers and exit."`
-	Wait      waitCommand      `cmd:"" help:"Wait until a node on this machine is ready."`
-	Capacity  capacityCommand  `cmd:"" help:"Show the relay workers that each region needs, now and for the coming classes."`
-	JoinToken joinTokenCommand `cmd:"" help:"Create, list and revoke the tokens with which cores and relays enrol."`
-	Member    memberCommand    `cmd:"" help:"List and revoke the cluster's members."`
-	Student   studentCommand   `cmd:"" help:"Look up, identify, remove, ban and erase students."`
-	Token     tokenCommand     `cmd:"" help:"Print a signed token."`
-	Class     classCommand     `cmd:"" help:"Create, list and end classes."`
-	Course    courseCommand    `cmd:"" help:"Ban students from a whole course."`
-	Recording recordingCommand `cmd:"" help:"List, export, unpublish and delete recordings."`
-	Replica   replicaCommand   `cmd:"" help:"Inspect, recover, back up, restore and replace floor nodes."`
+	Dev       devCommand         `cmd:"" help:"Run a cluster on loopback with a demo class."`
+	Init      initCommand        `cmd:"" help:"Create the cluster file, certificates and keys for a list of machines."`
+	Add       addCommand         `cmd:"" help:"Add a machine's nodes to the cluster file."`
+	Export    exportCommand      `cmd:"" help:"Write the files that one machine needs, and print the names of its nodes."`
+	Key       keyCommand         `cmd:"" help:"Take one step of a key rotation."`
+	Status    statusCommand      `cmd:"" help:"Show every node, Raft group and class. Fails if there is a problem."`
+	Selftest  selftestCommand    `cmd:"" help:"Hold a short class through every gateway."`
+	Drain     drainCommand       `cmd:"" help:"Make a core or relay hand over its viewers and exit."`
+	Wait      waitCommand        `cmd:"" help:"Wait until a node on this machine is ready."`
+	Capacity  capacityCommand    `cmd:"" help:"Show the relay workers that each region needs, now and for the coming classes."`
+	Usage     periodUsageCommand `cmd:"" help:"Print the bytes and viewer-minutes of every class in a period, with its replays."`
+	JoinToken joinTokenCommand   `cmd:"" help:"Create, list and revoke the tokens with which cores and relays enrol."`
+	Member    memberCommand      `cmd:"" help:"List and revoke the cluster's members."`
+	Student   studentCommand     `cmd:"" help:"Look up, identify, remove, ban and erase students."`
+	Token     tokenCommand       `cmd:"" help:"Print a signed token."`
+	Class     classCommand       `cmd:"" help:"Create, list and end classes."`
+	Course    courseCommand      `cmd:"" help:"Ban students from a whole course."`
+	Recording recordingCommand   `cmd:"" help:"List, export, unpublish and delete recordings."`
+	Replica   replicaCommand     `cmd:"" help:"Inspect, recover, back up, restore and replace floor nodes."`
 
 	Node     nodeCommand      `cmd:"" group:"Nodes:" help:"Run a node of any role."`
 	Gateway  nodeCommand      `cmd:"" group:"Nodes:" help:"Serve the web client and the HTTP API."`

@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -60,7 +62,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func formatShare(count, total int) string {
+func formatShare[T int | int64](count, total T) string {
 	if total == 0 {
 		return "-"
 	}
@@ -140,7 +142,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 
 type studentCommand struct {
 	configFlag
-	Show   showStudentCommand   `cmd:"" help:"Look up a person's connections, and the likeliest cause of a silence."`
+	Show   showStudentCommand   `cmd:"" help:"Look up a person's connections and quality records, and the likeliest cause of a silence."`
 	Remove removeStudentCommand `cmd:"" help:"Disconnect a student for at least a minute."`
 	Ban    banStudentCommand    `cmd:"" help:"Keep a student out of a class."`
 	Unban  unbanStudentCommand  `cmd:"" help:"End a ban or a removal."`
@@ -155,13 +157,37 @@ type studentArguments struct {
 }
 
 type (
-	showStudentCommand   struct{ studentArguments }
 	removeStudentCommand struct{ studentArguments }
 	banStudentCommand    struct{ studentArguments }
 	unbanStudentCommand  struct{ studentArguments }
 )
 
+type showStudentCommand struct {
+	studentArguments
+	At timeFlag `help:"Show the quality records around this time, such as 19:42 or '2027-01-06 19:42'."`
+	ID class.ID `help:"Show the quality records of the earlier class with this ID."`
+}
+
+// Run prints the connections of a running class and the last records, or else only records.
 func (c *showStudentCommand) Run(ctx context.Context, parent *studentCommand) error {
+	const recentRecordCount = 5
+	if !c.At.isSet && c.ID == 0 {
+		err := c.printConnections(ctx, parent)
+		if err == nil {
+			// The connections are shown without a quorum, and also while no gateway can read the records.
+			if fmt.Println(); c.printStudentQuality(ctx, &parent.configFlag, recentRecordCount) != nil {
+				fmt.Println("The quality records cannot be read. Pass --at for the reason.")
+			}
+			return nil
+		}
+		if refusal, isRefusal := errors.AsType[*api.Error](err); !isRefusal || refusal.Code != api.CodeNotFound {
+			return err
+		}
+	}
+	return c.printStudentQuality(ctx, &parent.configFlag, math.MaxInt)
+}
+
+func (c *showStudentCommand) printConnections(ctx context.Context, parent *studentCommand) error {
 	findPerson := func(apiClient *api.Client) (api.PersonStatus, error) {
 		return apiClient.FindPerson(ctx, c.Class, c.User)
 	}

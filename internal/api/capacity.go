@@ -32,10 +32,11 @@ type RegionCapacity struct {
 	PlannedWorkerCount int `json:"planned_worker_count"`
 }
 
-// ClassUsage is what the cores and relays have spent on a class's people.
+// ClassUsage is what the cluster has spent on a class's people.
 type ClassUsage struct {
-	SentBytes     uint64  `json:"sent_bytes"`
-	ViewerMinutes float64 `json:"viewer_minutes"`
+	UsageTotals
+	// Gaps describes each reason why replays may be missing. Floor control keeps the two other totals.
+	Gaps []string `json:"gaps"`
 }
 
 // GetCapacity plans for the classes that have started, or start within horizon.

@@ -41,7 +41,7 @@ type Reply struct {
 	Ticket      string `json:"ticket"`
 	ICEPassword string `json:"ice_password"`
 	// SessionToken replaces a teacher's or moderator's token in requests that name Class.ID, also after that token has
-	// expired. It cannot join.
+	// expired. It cannot join. A student's only plays the recording and reports quality.
 	SessionToken string `json:"session_token,omitempty"`
 	// ViewerCode is set for a student of a class with HasViewerCode. A page shows it over the board and the video.
 	ViewerCode string `json:"viewer_code,omitempty"`

@@ -110,6 +110,8 @@ type ViewReport struct {
 	// Device tells apart the devices of one student, each of which reports its total in Seconds.
 	Device  int `json:"device"`
 	Seconds int `json:"seconds"`
+	// AddedSeconds is the part of Seconds that no gateway has confirmed yet. It counts in the usage.
+	AddedSeconds int `json:"added_seconds,omitempty"`
 }
 
 // HasSegment reports whether t lists a segment.

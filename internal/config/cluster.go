@@ -45,6 +45,10 @@ type Cluster struct {
 	Tokens auth.Provider `yaml:"tokens,omitzero" restart:""`
 	// RetentionDays, if set, is the time after its end at which a class's slides, board, attendance and recording are deleted.
 	RetentionDays int `yaml:"retention_days,omitempty" roles:"gateway floor" restart:""`
+	// QualityRetentionDays, if set, is the time for which gateways keep the quality records.
+	QualityRetentionDays uint16 `yaml:"quality_retention_days,omitempty" restart:""`
+	// AddressDatabases has the absolute paths of MaxMind DB files on each gateway's machine, which name carriers and cities.
+	AddressDatabases []string `yaml:"address_databases,omitempty,flow" restart:""`
 	// MemberTimeoutSeconds, if set, is the silence after which an enrolled node is removed.
 	MemberTimeoutSeconds uint32 `yaml:"member_timeout_seconds,omitempty" restart:""`
 	// ViewersPerWorker, if set, is the load for which the capacity plans each relay worker.
@@ -205,6 +209,12 @@ func (c *Cluster) GetExpiryUnixSeconds(now time.Time) uint32 {
 		return 0
 	}
 	return uint32(max(0, now.AddDate(0, 0, -c.RetentionDays).Unix()))
+}
+
+// GetQualityRetentionDays returns QualityRetentionDays or its default.
+func (c *Cluster) GetQualityRetentionDays() uint16 {
+	const defaultDayCount = 14
+	return cmp.Or(c.QualityRetentionDays, defaultDayCount)
 }
 
 // GetNode returns the element of Nodes with the ID, or nil.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"path/filepath"
 	"regexp"
 	"slices"
 
@@ -54,7 +55,7 @@ func (c *Cluster) Validate() error {
 	if err := c.RecordingBucket.validateFields("recording_bucket."); err != nil {
 		return err
 	}
-	if err := cmp.Or(validateProvider(c.Tokens), validateWebhookURL(c.WebhookURL)); err != nil {
+	if err := cmp.Or(validateProvider(c.Tokens), validateWebhookURL(c.WebhookURL), c.validateAddressDatabases()); err != nil {
 		return err
 	}
 	// firstUses maps each value that must be unique to the path of the field that has it.
@@ -90,6 +91,13 @@ func (c *Cluster) Validate() error {
 		return newFieldError("retention_days", c.RetentionDays, "expected a positive number, or 0 to keep ended classes")
 	}
 	return c.validateGroup("floor.directory", c.Floor.Directory)
+}
+
+func (c *Cluster) validateAddressDatabases() error {
+	if index := slices.IndexFunc(c.AddressDatabases, func(path string) bool { return !filepath.IsAbs(path) }); index >= 0 {
+		return newFieldError("address_databases", c.AddressDatabases[index], "expected an absolute path on the gateways' machines")
+	}
+	return nil
 }
 
 func validateProvider(provider auth.Provider) error {

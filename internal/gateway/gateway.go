@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"zuhra.academy/classroom/internal/gateway/join"
 	"zuhra.academy/classroom/internal/gateway/materials"
 	"zuhra.academy/classroom/internal/gateway/milestones"
+	"zuhra.academy/classroom/internal/gateway/quality"
 	"zuhra.academy/classroom/internal/gateway/recordings"
 	"zuhra.academy/classroom/internal/gateway/removal"
 	"zuhra.academy/classroom/internal/gateway/replay"
@@ -60,7 +62,10 @@ type Config struct {
 	SpoolDirectory string
 	// LedgerDirectory is as in erasure.Config.
 	LedgerDirectory string
-	Logger          *slog.Logger
+	// QualityDirectory and QualityMesh are Directory and Mesh of quality.Config.
+	QualityDirectory string
+	QualityMesh      link.Mesh
+	Logger           *slog.Logger
 	// GetRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.
 	GetRevokedNodes func() []link.NodeID
 	// InheritedClasses is the last list of this gateway's previous process. It serves only if the directory does not answer.
@@ -81,6 +86,7 @@ type Gateway struct {
 	Fleet      *fleet.Fleet
 	Store      *store.Store
 	Tokens     *tokens.Service
+	Quality    *quality.Service
 	Recordings *recordings.Service
 	Milestones *milestones.Service
 	Timetable  *timetable.Service
@@ -107,13 +113,17 @@ func New(c Config) *Gateway {
 		GetCourseBans: c.GetCourseBans, LedgerDirectory: c.LedgerDirectory, Logger: c.Logger,
 	}, g.Fleet)
 	g.Tokens = tokens.New(c.Tokens, c.Tickets, c.Clock)
-	g.Recordings = recordings.New(g.Store, g.Fleet, g.Tokens)
+	g.Quality = quality.New(quality.Config{
+		Self: c.Self, Directory: c.QualityDirectory, GetCluster: g.Fleet.GetCluster, GetTime: c.Clock.GetTime, Tombstones: g.Store.Eraser,
+		Mesh: c.QualityMesh, Logger: g.Store.Logger,
+	})
+	g.Recordings = recordings.New(g.Store, g.Fleet, g.Tokens, g.Quality)
 	g.Milestones = milestones.New(g.Store, g.Fleet, g.Recordings)
 	g.Timetable = timetable.New(g.Store, g.Fleet, g.Recordings)
 	g.Joins = join.New(g.Store, g.Fleet, g.Tokens, g.Timetable, c.GetRevokedNodes)
 	g.Materials = materials.New(g.Store)
 	g.Reports = reports.New(g.Store, g.Recordings, c.SpoolDirectory)
-	g.Removals = removal.New(g.Store, g.Fleet, g.Milestones)
+	g.Removals = removal.New(g.Store, g.Fleet, g.Milestones, g.Quality)
 	g.Cluster = cluster.New(cluster.Config{Members: c.Members, Secrets: c.Secrets, GetLastContact: c.GetLastContact},
 		g.Store, g.Fleet, g.Recordings, g.Removals)
 	g.unauthorizedLimiter.seed = maphash.MakeSeed()
@@ -123,11 +133,29 @@ func New(c Config) *Gateway {
 
 // Run keeps the gateway's copy of the directory current, ends abandoned classes and deletes expired ones, until ctx is canceled.
 func (g *Gateway) Run(ctx context.Context) {
+	var storeUsers sync.WaitGroup
+	// The store of the quality records is closed before Run returns.
+	defer storeUsers.Wait()
+	storeUsers.Go(func() { g.Quality.Run(ctx) })
 	go g.Removals.Run(ctx)
 	go g.Recordings.Run(ctx)
 	go g.Timetable.Run(ctx)
 	go g.Milestones.Run(ctx)
 	g.Store.Run(ctx, g.config.InheritedClasses)
+}
+
+// AddLiveUsage adds what cores and relays have reported to the usage by time.
+func (g *Gateway) AddLiveUsage(amounts []directory.Usage) {
+	running := map[class.ID]api.Class{}
+	for _, listed := range g.Store.Classes.GetSnapshot().Classes {
+		running[listed.ID] = listed
+	}
+	for _, amount := range amounts {
+		g.Quality.AddUsage(amount.Class, quality.Usage{
+			Name: running[amount.Class].Name, Course: running[amount.Class].Course, SentBytes: amount.SentBytes,
+			ViewerMs: amount.ViewerMilliseconds,
+		})
+	}
 }
 
 // GetStats returns the counters since New.

@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/gateway/httpapi"
 	"zuhra.academy/classroom/internal/gateway/materials"
 	"zuhra.academy/classroom/internal/gateway/operator"
+	"zuhra.academy/classroom/internal/gateway/quality"
 	"zuhra.academy/classroom/internal/gateway/quizfile"
 	"zuhra.academy/classroom/internal/gateway/recordings"
 	"zuhra.academy/classroom/internal/gateway/replay"
@@ -36,7 +37,7 @@ var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
 	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath, questionsPath, questionsCSVPath,
 	recordingPath, recordingFilePath, recordingAccessPath, viewsPath, coursePath, quizzesPath, rankingPath, downloadPath, lateAnswersPath,
-	slideImagePath,
+	slideImagePath, qualityPath,
 }
 
 //go:embed openapi.yaml
@@ -116,6 +117,7 @@ func (g *Gateway) newMux() *http.ServeMux {
 func (g *Gateway) getOperations() map[string]httpapi.Handler {
 	limitReplies := httpapi.NewClassLimiter(maxClassReportCount).LimitReplies
 	limitBoards := httpapi.NewClassLimiter(maxClassReportCount).LimitReplies
+	records := quality.Handlers{Service: g.Quality, Classes: g.Store}
 	operations := map[string]httpapi.Handler{
 		"POST " + api.JoinPath:    httpapi.DecodeBody(g.Joins.JoinClass),
 		"POST " + api.ClassesPath: httpapi.DecodeBody(g.Timetable.CreateClass),
@@ -148,7 +150,13 @@ func (g *Gateway) getOperations() map[string]httpapi.Handler {
 		"DELETE " + attendancePath: g.Removals.ConfirmRemoval(g.Removals.DeleteAttendance, true),
 
 		"GET " + api.CapacityPath: g.Cluster.ServeCapacity,
-		"GET " + usagePath:        g.Cluster.GetClassUsage,
+
+		"POST " + qualityPath:       records.AddReport,
+		"GET " + qualityPath:        records.GetSummary,
+		"GET " + api.QualityPath:    records.GetSummary,
+		"GET " + studentQualityPath: records.GetStudentRecords,
+		"GET " + usagePath:          records.GetClassUsage,
+		"GET " + api.UsagePath:      records.GetUsage,
 
 		"POST " + enrolment.Path:                   httpapi.DecodeBody(g.Cluster.EnrolNode),
 		"POST " + api.JoinTokensPath:               httpapi.DecodeBody(g.Cluster.CreateJoinToken),
@@ -228,6 +236,9 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 	}
 	if request.Pattern == "PUT "+captionsPath {
 		return recordings.MaxCaptionsSize, materials.UploadTimeout
+	}
+	if slices.Contains([]string{"GET " + qualityPath, "GET " + api.QualityPath, "GET " + api.UsagePath}, request.Pattern) {
+		return httpapi.MaxBodySize, quality.QueryTimeout
 	}
 	if strings.Contains(request.Pattern, recordingPath) {
 		return httpapi.MaxBodySize, replay.ReadTimeout

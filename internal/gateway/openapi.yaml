@@ -464,7 +464,133 @@ paths:
               schema:
                 type: object
                 required: [sent_bytes, viewer_minutes]
-                properties: {sent_bytes: {type: integer}, viewer_minutes: {type: number}}
+                properties:
+                  <<: &usageTotals
+                    sent_bytes: {type: integer, description: What cores and relays have sent to people}
+                    viewer_minutes: {type: number}
+                    replay_bytes: {type: integer, description: The files of recordings that gateways have served}
+                    replay_minutes: {type: number, description: "What students' players have reported"}
+                  gaps: {$ref: "#/components/schemas/Gaps"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Get the bytes and viewer-minutes of every class in a period, with its replays
+      parameters:
+        - {name: from, in: query, required: true, description: Rounded up to a quarter of an hour, schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: "The exclusive end, rounded up too. The default is the present", schema: {type: string, format: date-time}}
+      responses:
+        "200":
+          description: The usage
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, until, total, classes, gaps]
+                properties:
+                  from: {type: string, format: date-time}
+                  until: {type: string, format: date-time}
+                  total: {type: object, properties: *usageTotals}
+                  classes: {type: array, items: {type: object, properties: {<<: *usageTotals, name: {type: string}, id: {type: integer}, course: {type: string}}}}
+                  gaps: {$ref: "#/components/schemas/Gaps"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/quality:
+    get:
+      operationId: getQuality
+      summary: Group the quality records of all classes
+      parameters: &qualityQuery
+        - {name: by, in: query, schema: {type: string, enum: [carrier, city, browser, relay], default: carrier}}
+        - {name: from, in: query, description: "At most 7 days before until. The default is the start of the class, or else 3 hours before until", schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: The default is the present, schema: {type: string, format: date-time}}
+        - {name: limit, in: query, description: The number of groups, schema: {type: integer, minimum: 1, maximum: 200, default: 20}}
+      responses: &qualitySummary
+        "200": {description: The summary, content: {application/json: {schema: {$ref: "#/components/schemas/QualitySummary"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/quality:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getClassQuality
+      summary: Group the quality records of a running or ended class
+      parameters: *qualityQuery
+      responses: *qualitySummary
+    post:
+      operationId: reportQuality
+      summary: Report what a student's client has played, until 15 minutes after the end of the class
+      security: [person: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sent_at, minutes]
+              properties:
+                session: {$ref: "#/components/schemas/Session"}
+                sent_at: {type: integer, minimum: 1, description: "The client's clock in Unix seconds, by whose error the gateway shifts the minutes"}
+                minutes:
+                  type: array
+                  minItems: 1
+                  maxItems: 30
+                  description: A repeated minute replaces a shorter measurement. One that is over an hour old is ignored
+                  items:
+                    type: object
+                    required: [minute, duration_ms]
+                    properties:
+                      minute: {type: integer, minimum: 0, description: "The client's Unix time divided by 60"}
+                      node: {type: integer, description: "The last relay or core that the client has played from, or 0"}
+                      <<: &qualityMeasurement
+                        duration_ms: {type: integer, minimum: 1, maximum: 60000, description: "The measured part of the minute, which includes the other durations"}
+                        connecting_ms: {type: integer, minimum: 0, description: The time before the session first received the class}
+                        silence_ms: {type: integer, minimum: 0, description: "The later time without a connection, or without the teacher's audio"}
+                        freeze_ms: {type: integer, minimum: 0, description: "The time for which the teacher's picture stood still"}
+                        loss_permille: {type: integer, minimum: 0, maximum: 1000}
+                        round_trip_ms: {type: integer, minimum: 0, maximum: 60000}
+                        layer: {type: integer, minimum: -1, maximum: 2, description: "The layer of the teacher's video that was shown longest, or -1"}
+                        bytes: {type: integer, minimum: 0, maximum: 750000000}
+                        failed_connection_count: {type: integer, minimum: 0, maximum: 1000}
+                        failure: {type: string, maxLength: 100, description: "The client's own text about the last failed connection, in at most 100 bytes of printable characters"}
+      responses:
+        "200":
+          description: The report is on a disk
+          content:
+            application/json:
+              schema: {type: object, required: [next_report_seconds], properties: {next_report_seconds: {type: integer, description: When to report next}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/people/{user}/quality:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", $ref: "#/components/parameters/User"]
+    get:
+      operationId: getStudentQuality
+      summary: Read a student's quality records, during or after a class
+      parameters:
+        - name: at
+          in: query
+          description: "Selects the records within 10 minutes of this time, without id also in an earlier class with the name. The default is the last 12 hours of the class"
+          schema: {type: string, format: date-time}
+      responses:
+        "200":
+          description: The records, the oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [diagnosis, records, gaps]
+                properties:
+                  diagnosis: {type: string, description: "Describes the minute of at, or else all records"}
+                  gaps: {$ref: "#/components/schemas/Gaps"}
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        <<: *qualityMeasurement
+                        time: {type: string, format: date-time}
+                        class_id: {type: integer}
+                        session: {$ref: "#/components/schemas/Session"}
+                        carrier: {type: string}
+                        city: {type: string}
+                        browser: {type: string}
+                        relay: {type: string}
+                        is_poor: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/join-tokens:
     post:
@@ -608,7 +734,10 @@ paths:
             schema:
               type: object
               required: [device, seconds]
-              properties: {device: {type: integer, minimum: 0, maximum: 1023}, seconds: {type: integer, minimum: 1, maximum: 1000000}}
+              properties:
+                device: {type: integer, minimum: 0, maximum: 1023}
+                seconds: {type: integer, minimum: 1, maximum: 1000000}
+                added_seconds: {type: integer, minimum: 0, description: "The part of seconds that no reply has confirmed yet. Up to 12 hours of it count in the usage"}
       responses: *done
   /v1/classes/{name}/recording/voices/{user}:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", $ref: "#/components/parameters/User"]
@@ -647,6 +776,41 @@ components:
     Done: {description: Done, content: {application/json: {schema: {type: object}}}}
     Error: {description: Refused, content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
   schemas:
+    Gaps: {type: array, items: {type: string}, description: "Describes each reason why data may be missing, such as a gateway that does not answer"}
+    QualityPoint:
+      type: object
+      properties:
+        time: {type: string, format: date-time}
+        <<: &qualityTotals
+          record_count: {type: integer, description: The minutes of all sessions}
+          poor_count: {type: integer, description: "Those with over 1% of silence, 5% of freezes, 5% of loss or 5 s of connecting"}
+          unconnected_count: {type: integer, description: Those in which nothing of the class arrived}
+          duration_ms: {type: integer}
+          silence_ms: {type: integer}
+          freeze_ms: {type: integer}
+          loss_permille: {type: integer, description: The mean of the records with a connection}
+          round_trip_ms: {type: integer, description: The mean of the records with a connection}
+          bytes: {type: integer}
+          failed_connection_count: {type: integer}
+          layer_counts: {type: array, items: {type: integer}, description: "Records without video, then those of each layer from the lowest"}
+    QualityGroup:
+      type: object
+      properties:
+        <<: *qualityTotals
+        name: {type: string}
+        peak_session_count: {type: integer, description: The highest number of records in one minute}
+        is_outlier: {type: boolean, description: "Its share of poor minutes is at least twice that of all other records, and 10 points higher"}
+        series: {type: array, items: {$ref: "#/components/schemas/QualityPoint"}, description: One point for each step that has records}
+    QualitySummary:
+      type: object
+      required: [by, step_minutes, total, groups, group_count, gaps]
+      properties:
+        by: {type: string}
+        step_minutes: {type: integer}
+        total: {$ref: "#/components/schemas/QualityGroup"}
+        groups: {type: array, items: {$ref: "#/components/schemas/QualityGroup"}, description: "Starts with the group that has the most poor minutes beyond the total's share"}
+        group_count: {type: integer, description: Includes the groups beyond limit}
+        gaps: {$ref: "#/components/schemas/Gaps"}
     JoinToken:
       type: object
       required: [id, role, expires_at, is_revoked]
@@ -810,7 +974,7 @@ components:
         rejoin_proof: {type: string, description: For a join after a rollback}
         provisional: {type: boolean, description: "The gateway does not reach floor control, so the ticket's log epoch may be outdated. Prefer another gateway's reply"}
         gateway_urls: {type: array, items: {type: string}, description: "Up to three gateways with a public_url, for /v1/ticket-status"}
-        session_token: {type: string, description: "A bearer token of 24 hours for requests whose parameter id names this class. It cannot join. A tablet's only reads the class and changes slides. A student gets one in a recorded class, and it only plays the recording"}
+        session_token: {type: string, description: "A bearer token of 24 hours for requests whose parameter id names this class. It cannot join. A tablet's only reads the class and changes slides. A student's only plays the recording and reports quality"}
         viewer_code: *viewerCode
         relays: {type: array, items: {$ref: "#/components/schemas/Endpoint"}, description: "The active relay, the standby, then candidates"}
         cores: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
@@ -1214,6 +1378,7 @@ components:
         full_resource: {type: string, enum: [memory, disk]}
         damaged_stores: {type: array, items: {type: string}}
         tombstones: {type: object, description: Only in replies between nodes}
+        quality_problems: {type: array, items: {type: string}, description: "What keeps a gateway from storing, labeling or removing quality records"}
         webhook_failure: {type: string, description: The last attempt of the webhook that a gateway is repeating}
         is_turn_full: {type: boolean, description: Whether a gateway has as many TURN allocations as it accepts}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}

@@ -28,6 +28,8 @@ const (
 	notesPDFPath        = notesPath + ".pdf"
 	ownResultsPath      = classPath + "/results/me"
 	personPath          = classPath + "/people/{user}"
+	qualityPath         = classPath + "/quality"
+	studentQualityPath  = personPath + "/quality"
 	quizzesPath         = classPath + "/quizzes"
 	questionsPath       = classPath + "/questions"
 	questionsCSVPath    = questionsPath + ".csv"

@@ -93,6 +93,10 @@ var permissions = map[string]callers{
 	"DELETE " + attendancePath:      managers,
 	"GET " + api.CapacityPath:       managers,
 	"GET " + usagePath:              managers,
+	"GET " + api.UsagePath:          managers,
+	"GET " + api.QualityPath:        managers,
+	"GET " + qualityPath:            managers,
+	"GET " + studentQualityPath:     managers,
 	"GET " + api.EventsPath:         managers,
 	"DELETE " + studentPath:         managers,
 	"GET " + auditPath:              managers,
@@ -127,6 +131,8 @@ var permissions = map[string]callers{
 	"GET " + notesSlidePath: members,
 	"GET " + notesPDFPath:   members,
 	"GET " + ownResultsPath: managers | studentLink,
+
+	"POST " + qualityPath: studentLink | studentSession,
 
 	"GET " + recordingPath:       replayers,
 	"GET " + recordingFilePath:   replayers,

@@ -25,6 +25,7 @@ var expectedCallers = map[string][]string{
 		"GET /v1/events", "DELETE /v1/students/{user}", "GET CLASS/audit", "DELETE CLASS/recording", "DELETE CLASS/recording/voices/{user}",
 		"GET CLASS/viewer-codes/{code}", "GET /v1/courses/{course}/bans", "PUT /v1/courses/{course}/bans/{user}",
 		"DELETE /v1/courses/{course}/bans/{user}",
+		"GET /v1/usage", "GET /v1/quality", "GET CLASS/quality", "GET CLASS/people/{user}/quality",
 	},
 	"admin integration teacher teacher-session": {
 		"POST CLASS/late-answers",
@@ -45,6 +46,7 @@ var expectedCallers = map[string][]string{
 	"admin integration teacher teacher-session moderator moderator-session student student-session": {
 		"GET CLASS/recording", "GET CLASS/recording/files/{file}", "GET CLASS/recording/access", "POST CLASS/recording/views",
 	},
+	"student student-session":                     {"POST CLASS/quality"},
 	"admin integration student":                   {"GET CLASS/results/me"},
 	"admin integration teacher moderator student": {"GET /v1/courses/{course}", "GET /v1/ended-classes"},
 }

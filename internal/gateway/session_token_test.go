@@ -18,8 +18,10 @@ import (
 
 func TestSessionTokenOutlastsTheLinkAndServesOnlyItsClass(t *testing.T) {
 	f := newFixture(t)
-	if token := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, "")).SessionToken; token != "" {
-		t.Errorf("a student's SessionToken = %q, expected none", token)
+	studentReply := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, ""))
+	student := api.Client{GatewayURL: f.api.GatewayURL, AdminToken: studentReply.SessionToken}
+	if err := student.EndClassByID(t.Context(), "physics", studentReply.Class.ID); getErrorCode(err) != api.CodeForbidden {
+		t.Errorf("end of the class with a student's session token: error = %v, expected %s", err, api.CodeForbidden)
 	}
 	reply := requireValue(f.joinAs(t.Context(), "physics", auth.RoleTeacher, ""))
 	if _, err := f.config.Tokens.Verify(t.Context(), reply.SessionToken, time.Now().Add(auth.TicketLifetime)); err != nil {

@@ -59,6 +59,7 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 		"Notes": api.Notes{}, "NotesPage": api.NotesPage{}, "OwnResults": api.OwnResults{}, "OwnQuizResult": api.OwnQuizResult{},
 		"Course": api.Course{}, "Lesson": api.Lesson{}, "Event": api.Event{}, "EventPage": api.EventPage{},
 		"ErasurePage": api.ErasurePage{}, "Schedule": api.Schedule{},
+		"QualitySummary": api.QualitySummary{}, "QualityGroup": api.QualityGroup{}, "QualityPoint": api.QualityPoint{},
 		"Report": status.Report{}, "Branch": status.Branch{}, "Replica": status.Replica{}, "Connection": status.Connection{},
 	}
 	for name, value := range types {

@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/gateway/httpapi"
 	"zuhra.academy/classroom/internal/gateway/join"
+	"zuhra.academy/classroom/internal/gateway/quality"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/gateway/webhook"
@@ -78,6 +79,8 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		Self:             p.self,
 		SpoolDirectory:   filepath.Dir(p.cachePath),
 		LedgerDirectory:  p.getCluster().GetDataDirectory(p.self) + ".erasures",
+		QualityDirectory: p.getCluster().GetDataDirectory(p.self) + quality.DirectorySuffix,
+		QualityMesh:      p.mesh.GetPort(quality.MeshPort),
 		Logger:           p.logger,
 		Tokens:           &p.tokens,
 		Tickets:          p.secrets.Tickets,
@@ -124,6 +127,8 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 			return recorders.HandleReply(from.Node, message)
 		case sessionClockPort:
 			return mergeSessionClock(server.Joins.SessionClock, message)
+		case quality.MeshPort:
+			return server.Quality.HandleMessage(from.Node, message)
 		case presencePort:
 			return endpoints.HandleMessage(message)
 		case visitPort:
@@ -137,6 +142,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		return true
 	})
 	p.startTask(ctx, directory.run)
+	p.startTask(ctx, func(ctx context.Context) error { return p.storeUsage(ctx, directory, server.AddLiveUsage) })
 	p.startTask(ctx, func(ctx context.Context) error {
 		return p.sendSessionClock(ctx, func() time.Duration { return server.Joins.SessionClock.Merge(0) })
 	})
@@ -159,7 +165,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 			tombstones.AnswerQuery(query, report)
 			relayed := relaying.GetStats()
 			report.IsTURNFull = relayed.AllocationCount >= relayed.MaxAllocationCount
-			report.WebhookFailure = webhooks.GetFailure()
+			report.WebhookFailure, report.QualityProblems = webhooks.GetFailure(), server.Quality.ListProblems()
 			if endpoints.IsWatching(query.Class, query.User) {
 				report.Connections = []status.Connection{{State: status.StateWHEP, Layer: -1}}
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -65,14 +66,26 @@ func startHistoryCluster(t *testing.T) *historyCluster {
 	for _, node := range []link.NodeID{floorNodeID, shardNodeID} {
 		c.stopServers[node] = c.startServer(t, node, t.TempDir())
 	}
+	qualityDirectory := t.TempDir()
 	c.configureGateway = func(gatewayConfig *gateway.Config) {
 		recorder := &modelRecorder{historyCluster: c}
 		recorder.recorders = replay.NewRecorders(recorder, func() []link.NodeID { return c.cluster.GetNodeIDs(config.RoleRecorder) })
 		gatewayConfig.QueryNode, gatewayConfig.Recorders = c.queryNode, recorder.recorders
 		gatewayConfig.LedgerDirectory, gatewayConfig.Logger = c.ledgerDirectory, slog.New(slog.DiscardHandler)
+		gatewayConfig.QualityDirectory, gatewayConfig.QualityMesh = qualityDirectory, loopbackMesh{c}
 	}
 	c.restartGateway()
 	return c
+}
+
+// loopbackMesh lets the only running gateway answer the requests for every gateway's quality records.
+type loopbackMesh struct{ *historyCluster }
+
+func (m loopbackMesh) Send(to link.Address, data []byte) {
+	m.mutex.Lock()
+	newest := m.gateways[slices.Max(slices.Collect(maps.Keys(m.gateways)))]
+	m.mutex.Unlock()
+	newest.Quality.HandleMessage(to.Node, data)
 }
 
 // stopNodes must precede the removal of the test's directories.
@@ -94,7 +107,11 @@ func (c *historyCluster) runLocked(access func()) {
 func (c *historyCluster) restartGateway() {
 	c.stopGateway()
 	ctx, cancel := context.WithCancel(c.ctx)
-	c.gateway, c.stopGateway = c.startGateway(ctx), cancel
+	started := c.startGateway(ctx)
+	c.gateway, c.stopGateway = started, func() {
+		cancel()
+		<-started.stopped
+	}
 }
 
 // replaceCopy gives node an empty disk.

@@ -39,6 +39,10 @@ type contribution struct {
 	isErased bool
 	// mayBeErased is set if an erasure from its course may cover the contribution, depending on what a restore leaves of its class.
 	mayBeErased bool
+	// isEverDeleted stays set after an undeletion, which brings back no quality record.
+	isEverDeleted bool
+	// isFromLedger marks a contribution whose erasure a release without quality records has made.
+	isFromLedger bool
 }
 
 // modelBackup holds the backups of both floor nodes, and the questions that the shards had then.
@@ -150,9 +154,38 @@ func (m *historyModel) teachStudent(name string, user class.UserID) {
 		m.proposeBatch(record.Route.Shard, &floor.Batch{LogEpoch: added.logEpoch, Commands: commands})
 		return slices.Contains(m.readQuestions(&record), request.Text)
 	})
+	m.reportQuality(&reply, index)
 	m.contributions, m.storedQuestions[index] = append(m.contributions, added), true
 	if added.hasVoice {
 		m.runLocked(func() { m.voices = append(m.voices, added.recordedVoice) })
+	}
+}
+
+// reportQuality stores a quality record whose byte count is the index of its contribution.
+func (m *historyModel) reportQuality(reply *api.Reply, index int) {
+	now := time.Now().Unix()
+	body := fmt.Sprintf(`{"session": "%d", "sent_at": %d, "minutes": [{"minute": %d, "duration_ms": 1, "bytes": %d}]}`,
+		index<<16, now, now/60, index)
+	target := fmt.Sprintf("POST %s/%s/quality?id=%d", api.ClassesPath, reply.Class.Name, reply.Class.ID)
+	m.waitUntil("the quality record is stored", func() bool {
+		return m.gateway.sendRequest(m.ctx, reply.SessionToken, target, strings.NewReader(body)).Code == http.StatusOK
+	})
+}
+
+// checkQualityRecords requires that the gateway serves the record of each contribution unless it is removed. No restore changes them.
+func (m *historyModel) checkQualityRecords(records map[class.ID]directory.ClassRecord) {
+	m.t.Helper()
+	for index, c := range m.contributions {
+		record, isListed := records[c.classID]
+		if !isListed || record.IsAdopted() || c.isFromLedger {
+			continue
+		}
+		var quality api.StudentQuality
+		m.sendRequest(formatClassTarget("GET", &record, "/people/"+string(c.user)+"/quality"), "", &quality)
+		isServed := slices.ContainsFunc(quality.Records, func(r api.QualityRecord) bool { return r.Bytes == int64(index) })
+		if isRemoved := c.isErased || c.isEverDeleted; isServed == isRemoved && (isRemoved || !c.mayBeErased) {
+			m.t.Fatalf("the quality record %d is served: %t, expected the opposite: %+v", index, isServed, c)
+		}
 	}
 }
 
@@ -201,6 +234,9 @@ func (m *historyModel) eraseStudent(user class.UserID, course string) {
 func (m *historyModel) deleteClass(record *directory.ClassRecord) {
 	m.requireRequest(formatClassTarget("DELETE", record, "/attendance"), "", nil)
 	m.isClassDeleted[record.Route.ID], m.isRecordingDeleted[record.Route.ID] = true, true
+	for _, c := range m.contributions {
+		c.isEverDeleted = c.isEverDeleted || c.classID == record.Route.ID
+	}
 	m.dropDeletedQuestions()
 }
 
@@ -297,6 +333,7 @@ func (m *historyModel) readClasses() (served map[string]bool, records map[class.
 func (m *historyModel) checkReplies(isRepaired bool) {
 	m.t.Helper()
 	served, records := m.readClasses()
+	m.checkQualityRecords(records)
 	for index, c := range m.contributions {
 		var isRecorded bool
 		m.runLocked(func() { isRecorded = slices.Contains(m.voices, c.recordedVoice) })
@@ -531,7 +568,7 @@ func TestLedgerOfAnEarlierReleaseIsImportedAndOutlastsARestore(t *testing.T) {
 			fields[2], fields[3], fields[4] = lesson.Route, floor.ComputeUserDigest(id, "student-0"), kind
 			mustSucceed(0, os.WriteFile(fmt.Sprintf(path, kind), floor.EncodeBody(fields), 0o600))
 		}
-		m.contributions[0].isErased = true
+		m.contributions[0].isErased, m.contributions[0].isFromLedger = true, true
 		m.restartGateway()
 		m.waitUntil("the ledger is removed", func() bool {
 			_, err := os.Stat(m.ledgerDirectory)

@@ -137,6 +137,8 @@ type gatewayFixture struct {
 	floor   *floorFixture
 	driver  *directoryDriver
 	address link.Address
+	// stopped is closed once Run has returned.
+	stopped chan struct{}
 
 	mutex sync.Mutex
 	// interceptWrite, if set, gets each proposal that is no read, and reports whether it has taken it.
@@ -179,7 +181,11 @@ func (f *floorFixture) startGateway(ctx context.Context) *gatewayFixture {
 	g.driver.client.FollowLogEpochs()
 	f.gateways[g.address.Node] = g
 	go func() { _ = g.driver.run(ctx) }()
-	go g.Run(ctx)
+	g.stopped = make(chan struct{})
+	go func() {
+		defer close(g.stopped)
+		g.Run(ctx)
+	}()
 	return g
 }
 

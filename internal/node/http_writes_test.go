@@ -43,6 +43,7 @@ var unfencedRoutes = map[string]string{
 	"POST /v1/ticket-status":                 "it stores nothing",
 	"POST /v1/nodes/{name}/drain":            "it stores nothing, and no write reverts it",
 	"POST " + classPath + "/recording/views": "recorders keep the maximum",
+	"POST " + classPath + "/quality":         "gateways keep the longest measurement of each minute",
 	"DELETE /v1/students/{user}":             "no write reverts it, and each step is conditional on what it has read",
 	"POST " + classPath + "/undeletion":      "it revokes only the deletions that it has read",
 	"POST /v1/join-tokens":                   "it adds a token only if its random ID is unknown",

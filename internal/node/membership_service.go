@@ -45,7 +45,6 @@ func (p *process) startMembershipService(ctx context.Context, directory *directo
 		registrations: map[link.NodeID]membership.Description{},
 	}
 	p.mesh.HandlePort(membershipPort, s.handleRequest)
-	p.startTask(ctx, func(ctx context.Context) error { return p.storeUsage(ctx, directory) })
 	p.startTask(ctx, func(ctx context.Context) error { return repeatUntilDone(ctx, s.shareContacts) })
 	p.startTask(ctx, func(ctx context.Context) error {
 		return repeatUntilDone(ctx, func() time.Duration {

@@ -8,6 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/gateway/quality"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/placement/reroute"
@@ -50,7 +51,7 @@ var meshPermissions = func() map[meshRoute]messageFilter {
 	}{
 		{roles{gateway}, everyRole, []uint8{membershipPort, queryPort}, permitAll},
 		{everyRole, roles{gateway}, []uint8{membershipPort, reportPort}, permitAll},
-		{roles{gateway}, roles{gateway}, []uint8{loadReportPort, sessionClockPort}, permitAll},
+		{roles{gateway}, roles{gateway}, []uint8{loadReportPort, sessionClockPort, quality.MeshPort}, permitAll},
 		{roles{gateway}, roles{floorNode}, []uint8{workerPort}, permitAll},
 		{roles{gateway}, roles{core}, []uint8{workerPort},
 			permitIf(isFloorMessage, reroute.IsChangeMessage, reroute.IsFirstCoresMessage, presence.IsMessage)},

@@ -69,7 +69,7 @@ func encodeSampleMessages() map[string][]byte {
 func TestEachRoleSendsOnlyItsOwnMessagesOnTheMesh(t *testing.T) {
 	// The values are prefixes of the messages' names, or "*" for all. Port 0 of a core, relay or floor node stands for 0 to 250.
 	expectedPrefixes := map[string]string{
-		"gateway>gateway:1": "*", "gateway>gateway:3": "*", "gateway>floor:0": "*", "gateway>recorder:230": "*",
+		"gateway>gateway:1": "*", "gateway>gateway:3": "*", "gateway>gateway:7": "*", "gateway>floor:0": "*", "gateway>recorder:230": "*",
 		"gateway>core:0": "floor. changes sessions", "gateway>relay:0": "changes",
 
 		"floor>floor:0": "floor.", "floor>core:0": "floor.", "floor>relay:0": "floor.", "floor>gateway:0": "floor.",

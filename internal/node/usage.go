@@ -79,10 +79,11 @@ func (d *directoryDriver) readUsage(ctx context.Context, id class.ID) (directory
 	return d.updateUsage(ctx, nil, id)
 }
 
-// storeUsage commits what the nodes have reported to this gateway, until ctx is canceled.
-func (p *process) storeUsage(ctx context.Context, driver *directoryDriver) error {
+// storeUsage commits what the nodes have reported to this gateway, and passes it to recordUsage, until ctx is canceled.
+func (p *process) storeUsage(ctx context.Context, driver *directoryDriver, recordUsage func([]directory.Usage)) error {
 	return repeatUntilDone(ctx, func() time.Duration {
 		if added := p.usage.takeUsage(); len(added) > 0 {
+			recordUsage(added)
 			if _, err := driver.updateUsage(ctx, added, 0); err != nil {
 				p.logger.Warn("the last seconds of the classes' usage may not have been stored", "error", err)
 			}

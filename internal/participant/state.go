@@ -61,6 +61,7 @@ func (p *Participant) isSourceStalled(now timeline.Instant, source *stream.Sourc
 }
 
 func (p *Participant) addStateStatus(status *Status) {
+	status.MissedAudio = time.Duration(p.player.GetMissedFrameCount()) * wire.AudioFrameDuration
 	status.PendingMutes, status.UnsavedMutes = p.getPendingMutes(), p.getUnsavedMutes()
 	status.IsMuted, status.MissingPageCount = p.isMuted(), p.upstream.Merger.GetMissingPages().Len()
 	if source := p.routes.getSource(); source != nil {

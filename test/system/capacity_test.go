@@ -61,7 +61,7 @@ func TestCapacityUsageAndScrapeTargetsFollowTheCluster(t *testing.T) {
 		t.Errorf("usage = %+v after %v, in which the nodes sent %v bytes", usage, time.Since(joinedAt), sentBytes)
 	}
 	requireSuccess(t, admin.EndClass(ctx, className))
-	requireOutput(t, cluster, "class usage "+className, `MINUTES\n[1-9]\d+ +0\.[1-9]$`)
+	requireOutput(t, cluster, "class usage "+className, `MINUTES\n[1-9]\d+ +0\.[1-9] +0 +0\.0$`)
 }
 
 func TestCapacityCountsEachClassesViewersAgainstItsOwnEstimate(t *testing.T) {

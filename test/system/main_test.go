@@ -42,6 +42,10 @@ func TestMain(m *testing.M) {
 	if err := localcluster.ClearEnvironment(); err != nil {
 		log.Fatal(err)
 	}
+	if gatewayURL := os.Getenv(studentGatewayVariable); gatewayURL != "" {
+		runStudents(gatewayURL, os.Args[1:])
+		return
+	}
 	directory := requireValue(os.MkdirTemp("", "classroom-test-"))
 	var err error
 	if binaryPath, err = localcluster.BuildBinary(context.Background(), directory); err != nil {

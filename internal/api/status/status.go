@@ -169,6 +169,8 @@ type Report struct {
 	DamagedStores []string `json:"damaged_stores,omitempty"`
 	// Tombstones answers Query.Tombstones.
 	Tombstones *TombstoneMessage `json:"tombstones,omitempty"`
+	// QualityProblems describes what keeps a gateway from storing, labeling or removing quality records.
+	QualityProblems []string `json:"quality_problems,omitempty"`
 	// WebhookFailure describes the last attempt of the webhook that a gateway is repeating.
 	WebhookFailure string `json:"webhook_failure,omitempty"`
 	// Settings holds the values that the node uses of its cluster file, by name. TokenKeys is a digest of a gateway's token keys.

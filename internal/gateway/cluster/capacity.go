@@ -76,16 +76,3 @@ func (s *Service) ServeCapacity(ctx context.Context, request *http.Request) (any
 	}
 	return s.GetCapacity(horizon), nil
 }
-
-// GetClassUsage returns the bytes and the viewer-minutes of one class.
-func (s *Service) GetClassUsage(ctx context.Context, request *http.Request) (any, error) {
-	record, err := s.store.FindReportedClass(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	usage, err := s.store.ReadUsage(ctx, record.Route.ID)
-	if err != nil {
-		return nil, httpapi.NewUnavailableError(err)
-	}
-	return api.ClassUsage{SentBytes: usage.SentBytes, ViewerMinutes: float64(usage.ViewerMilliseconds) / 60_000}, nil
-}

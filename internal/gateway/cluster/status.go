@@ -176,6 +176,7 @@ func findProblems(cluster *api.ClusterStatus) []string {
 }
 
 func findGatewayProblems(name string, report *status.Report) (problems []string) {
+	problems = append(problems, report.QualityProblems...)
 	if report.WebhookFailure != "" {
 		problems = append(problems, fmt.Sprintf("%s cannot deliver the webhook of %s", name, report.WebhookFailure))
 	}

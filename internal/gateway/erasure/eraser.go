@@ -83,6 +83,17 @@ func (e *Eraser) runLocked(access func()) {
 	access()
 }
 
+// LoadTombstones adds the directory's tombstones to this gateway's. It fails while the directory may lack some after a rollback.
+func (e *Eraser) LoadTombstones(ctx context.Context) error {
+	_, err := e.loadTombstones(ctx)
+	return err
+}
+
+// ReadTombstones calls read with this gateway's tombstones, which read must not retain.
+func (e *Eraser) ReadTombstones(read func(*tombstone.Set)) {
+	e.runLocked(func() { read(&e.tombstones) })
+}
+
 // listShardEpochs returns the newest known log epoch of each shard.
 func (e *Eraser) listShardEpochs() []link.LogEpoch {
 	epochs := make([]link.LogEpoch, len(e.config.GetCluster().Floor.Shards))

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
@@ -21,6 +22,22 @@ func ParseParameter(request *http.Request, name string, bitCount int, expected s
 		return 0, NewError(http.StatusBadRequest, api.CodeInvalidRequest, "parameter %q is %q, expected %s", name, text, expected)
 	}
 	return value, nil
+}
+
+// ParseTime returns a time in the query, or the zero time if it is absent.
+func ParseTime(request *http.Request, name string) (time.Time, error) {
+	query := request.URL.Query()
+	parsed, err := time.Parse(time.RFC3339, query.Get(name))
+	if err != nil && query.Has(name) {
+		return parsed, NewTimeError(name, query.Get(name))
+	}
+	return parsed, nil
+}
+
+// NewTimeError returns the 400 error for the parameter name, whose text is no valid time.
+func NewTimeError(name, text string) error {
+	return NewError(http.StatusBadRequest, api.CodeInvalidRequest,
+		`parameter %q is %q, expected a time such as 2027-01-09T18:00:00Z, with any "+" as %%2B`, name, text)
 }
 
 // ParseSession returns the parameter "session", or 0 if it is absent.

@@ -63,11 +63,8 @@ func (s *Service) JoinClass(ctx context.Context, request api.Request) (*api.Repl
 	}
 	urls := s.fleet.ListPublicURLs()
 	reply.GatewayURLs = urls[:min(len(urls), maxReplyGatewayCount)]
-	// A student needs it only to rewind.
-	if claims.Role != auth.RoleStudent || reply.Class.IsRecorded {
-		claims.Role = reply.Identity.Role
-		reply.SessionToken, err = s.tokens.IssueSessionToken(claims, reply.Class.ID)
-	}
+	claims.Role = reply.Identity.Role
+	reply.SessionToken, err = s.tokens.IssueSessionToken(claims, reply.Class.ID)
 	return reply, err
 }
 

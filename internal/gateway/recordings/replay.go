@@ -19,6 +19,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/httpapi"
+	"zuhra.academy/classroom/internal/gateway/quality"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/recording"
@@ -28,6 +29,8 @@ const (
 
 	// deviceCount bounds the views of one student, and maxViewSeconds one view.
 	deviceCount, maxViewSeconds = 1024, 1_000_000
+	// maxAddedSeconds bounds what one report adds to the usage. A download can have been played offline for hours.
+	maxAddedSeconds = 12 * 60 * 60
 )
 
 // convertReplayError returns nil for nil.
@@ -119,6 +122,10 @@ func (s *Service) GetRecordingFile(ctx context.Context, request *http.Request) (
 		}
 		file.IsGzip = false
 	}
+	if err == nil {
+		s.usage.AddUsage(record.Route.ID,
+			quality.Usage{Name: record.Name, Course: record.Schedule.Course, ReplayBytes: uint64(len(file.Data))})
+	}
 	return fileReply(file), convertReplayError(err)
 }
 
@@ -137,14 +144,21 @@ func (s *Service) AddView(ctx context.Context, request *http.Request) (any, erro
 				`fields "device" and "seconds" are %d and %d, expected 0 to %d and 1 to %d`, report.Device, report.Seconds, deviceCount-1,
 				maxViewSeconds)
 		}
+		if report.AddedSeconds < 0 || report.AddedSeconds > report.Seconds {
+			return done, httpapi.NewError(http.StatusBadRequest, api.CodeInvalidRequest, `field "added_seconds" is %d, expected 0 to %d`,
+				report.AddedSeconds, report.Seconds)
+		}
 		claims := httpapi.GetClaims(ctx)
 		if claims.Role != auth.RoleStudent {
 			return done, nil
 		}
 		view := recording.View{User: claims.User, Name: claims.Name, Seconds: report.Seconds}
-		return done, convertReplayError(
-			s.GetLibrary().AddViews(record.Route.ID, recording.Views{fmt.Sprint(report.Device, "/", view.User): view}),
-		)
+		err = s.GetLibrary().AddViews(record.Route.ID, recording.Views{fmt.Sprint(report.Device, "/", view.User): view})
+		if err == nil {
+			replayMs := 1000 * uint64(min(report.AddedSeconds, maxAddedSeconds))
+			s.usage.AddUsage(record.Route.ID, quality.Usage{Name: record.Name, Course: record.Schedule.Course, ReplayMs: replayMs})
+		}
+		return done, convertReplayError(err)
 	})(ctx, request)
 }
 

@@ -30,7 +30,7 @@ func (d *failingLookupDirectory) LookupClass(context.Context, string, class.ID) 
 func TestOpenReplayGoesOnWithoutAQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stores := &failingLookupDirectory{}
-		s := New(gatewaytest.NewStore(stores), nil, nil)
+		s := New(gatewaytest.NewStore(stores), nil, nil, nil)
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?id=1", nil)
 		request.SetPathValue("name", "physics")
 		requireValue(s.authorizeReplay(t.Context(), request))

@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/gateway/fleet"
+	"zuhra.academy/classroom/internal/gateway/quality"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/gateway/tokens"
@@ -20,12 +21,13 @@ type Service struct {
 	store   *store.Store
 	fleet   *fleet.Fleet
 	tokens  *tokens.Service
+	usage   *quality.Service
 	monitor recordingMonitor
 }
 
 // New returns a service. It notices no interrupted recording until Run is called.
-func New(classes *store.Store, nodes *fleet.Fleet, issuer *tokens.Service) *Service {
-	s := &Service{store: classes, fleet: nodes, tokens: issuer}
+func New(classes *store.Store, nodes *fleet.Fleet, issuer *tokens.Service, usage *quality.Service) *Service {
+	s := &Service{store: classes, fleet: nodes, tokens: issuer, usage: usage}
 	s.GetLibrary = sync.OnceValue(func() *replay.Library { return replay.NewLibrary(classes.Recorders, s.readFinalBoard) })
 	return s
 }

@@ -35,7 +35,7 @@ func (d *contendedDirectory) RunCommand(_ context.Context, command directory.Com
 
 func TestConcurrentChangesOfARecordingBothApply(t *testing.T) {
 	stores := &contendedDirectory{}
-	s := New(gatewaytest.NewStore(stores), nil, nil)
+	s := New(gatewaytest.NewStore(stores), nil, nil, nil)
 	_, err := s.changeRecording(
 		t.Context(),
 		httptest.NewRequestWithContext(t.Context(), "PUT", "/", nil),

@@ -20,6 +20,7 @@ import (
 
 const (
 	reasonNoCopies = "most floor nodes have not stored the record of this change, so a restore could undo it"
+	reasonMeasured = "a gateway keeps the student's quality records until the class has ended"
 )
 
 // EraseStudent erases a student from one page of classes, and lists the classes and stores that are still pending.
@@ -34,6 +35,11 @@ func (s *Service) EraseStudent(ctx context.Context, request *http.Request) (any,
 		User: user, Course: request.URL.Query().Get("course"), Before: class.ID(before), Actor: httpapi.GetActor(ctx),
 		Recorders: s.fleet.QueryRole(ctx, config.RoleRecorder),
 	}
+	// A student who has never reached a relay is in no other store. Gateways apply the tombstone by themselves, so this comes first.
+	var measured []api.ClassReference
+	if before == 0 {
+		measured = s.quality.FindClasses(ctx, user, selection.Course)
+	}
 	page, err := s.store.Eraser.EraseStudent(ctx, selection)
 	if err == nil && page.NextBefore == 0 {
 		orphaned, unchecked := s.findOrphanedRecordings(ctx, selection.Recorders, math.MaxInt)
@@ -44,6 +50,9 @@ func (s *Service) EraseStudent(ctx context.Context, request *http.Request) (any,
 	if err != nil {
 		return nil, store.DescribeListError(err, directory.EndedQuery{Before: selection.Before})
 	}
+	if before == 0 || page.NextBefore == 0 {
+		s.eraseQualityRecords(ctx, &selection, measured, &page)
+	}
 	// The last page covers the tombstones of any earlier page that has erased nothing.
 	if page.NextBefore == 0 || len(page.Erased) > 0 {
 		copies := s.store.Eraser.CopyTombstones(context.WithoutCancel(ctx))
@@ -53,6 +62,25 @@ func (s *Service) EraseStudent(ctx context.Context, request *http.Request) (any,
 		}
 	}
 	return page, nil
+}
+
+// eraseQualityRecords waits for the gateways to apply the erasure of request. measured has the classes that had records of the student
+// before. It adds each to page, as erased or as pending.
+func (s *Service) eraseQualityRecords(ctx context.Context, request *erasure.Request, measured []api.ClassReference, page *api.ErasurePage) {
+	page.Unconfirmed = append(page.Unconfirmed, s.quality.ConfirmRemovals(ctx)...)
+	if len(measured) == 0 {
+		return
+	}
+	remaining := s.quality.FindClasses(ctx, request.User, request.Course)
+	for _, reference := range measured {
+		switch {
+		case slices.ContainsFunc(page.Pending, func(pending api.PendingClass) bool { return pending.ID == reference.ID }):
+		case slices.Contains(remaining, reference):
+			page.Pending = append(page.Pending, api.PendingClass{ClassReference: reference, Reason: reasonMeasured})
+		case !slices.Contains(page.Erased, reference):
+			page.Erased = append(page.Erased, reference)
+		}
+	}
 }
 
 // describeUnreachedRecordings takes the results of findOrphanedRecordings.

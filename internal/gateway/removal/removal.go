@@ -54,7 +54,8 @@ func (s *Service) listUnconfirmedReplicas(ctx context.Context) (unconfirmed []st
 	return unconfirmed
 }
 
-// ConfirmRemoval gives a successful deletion the reply api.Removal. isInFloor says that floor nodes store some of the deleted data.
+// ConfirmRemoval gives a successful deletion the reply api.Removal. isInFloor says that it deletes a whole class, of which floor nodes
+// and gateways store parts.
 func (s *Service) ConfirmRemoval(remove httpapi.Handler, isInFloor bool) httpapi.Handler {
 	return func(ctx context.Context, request *http.Request) (any, error) {
 		if _, err := remove(ctx, request); err != nil {
@@ -63,19 +64,21 @@ func (s *Service) ConfirmRemoval(remove httpapi.Handler, isInFloor bool) httpapi
 		// The removal is committed, so the request can no longer fail.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmationTimeout)
 		defer cancel()
-		var replicas []string
+		var replicas, gateways []string
 		var copies erasure.Copies
 		var queries sync.WaitGroup
 		queries.Go(func() { copies = s.store.Eraser.CopyTombstones(ctx) })
 		if isInFloor {
 			queries.Go(func() { replicas = s.listUnconfirmedReplicas(ctx) })
+			queries.Go(func() { gateways = s.quality.ConfirmRemovals(ctx) })
 		}
 		unconfirmed := []string{"floor control did not answer, so no recorder has confirmed"}
 		if record, err := s.store.FindReportedClass(ctx, request); err == nil {
 			unconfirmed = s.store.Eraser.WaitForRecorders(ctx, s.fleet.QueryRole(ctx, config.RoleRecorder), &record)
 		}
 		queries.Wait()
-		unconfirmed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(unconfirmed, replicas, copies.DescribeFailures()))))
+		unconfirmed = slices.Concat(unconfirmed, replicas, gateways, copies.DescribeFailures())
+		unconfirmed = slices.Compact(slices.Sorted(slices.Values(unconfirmed)))
 		if !copies.HasMajority {
 			unconfirmed = append(unconfirmed, reasonNoCopies)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/gateway/fleet"
 	"zuhra.academy/classroom/internal/gateway/milestones"
+	"zuhra.academy/classroom/internal/gateway/quality"
 	"zuhra.academy/classroom/internal/gateway/store"
 )
 
@@ -15,11 +16,12 @@ type Service struct {
 	store      *store.Store
 	fleet      *fleet.Fleet
 	milestones *milestones.Service
+	quality    *quality.Service
 	// retentionFailure is the error of the last check for expired classes, or nil.
 	retentionFailure atomic.Pointer[error]
 }
 
 // New returns a service. It deletes no expired class until Run is called.
-func New(classes *store.Store, nodes *fleet.Fleet, events *milestones.Service) *Service {
-	return &Service{store: classes, fleet: nodes, milestones: events}
+func New(classes *store.Store, nodes *fleet.Fleet, events *milestones.Service, records *quality.Service) *Service {
+	return &Service{store: classes, fleet: nodes, milestones: events, quality: records}
 }

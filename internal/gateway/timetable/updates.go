@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,11 +34,10 @@ func parseFilter(request *http.Request) (directory.Filter, error) {
 		if !query.Has(name) {
 			continue
 		}
-		parsed, err := time.Parse(time.RFC3339, query.Get(name))
+		parsed, err := httpapi.ParseTime(request, name)
 		// In a filter, 0 selects all.
 		if err != nil || name == "until" && parsed.Unix() == 0 {
-			return filter, httpapi.NewError(http.StatusBadRequest, api.CodeInvalidRequest,
-				`parameter %q is %q, expected a time such as 2027-01-09T18:00:00Z, with any "+" as %%2B`, name, query.Get(name))
+			return filter, httpapi.NewTimeError(name, query.Get(name))
 		}
 		*target = parsed.Unix()
 	}

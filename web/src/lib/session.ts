@@ -19,6 +19,7 @@ import type { Carrier } from "./carrier";
 import { getSupport } from "./devices";
 import { type Gateways, listGatewayUrls } from "./gateways";
 import type { Admission } from "./join";
+import { QualityReporter } from "./quality-reporter";
 import { SlideStore } from "./slides";
 import { fetchTicketStatus } from "./ticket-status";
 
@@ -98,6 +99,8 @@ export class Session {
   /** Tells this browser's other tabs of a new session at once, whatever the state of their connections. */
   readonly #tabChannel: BroadcastChannel | undefined;
   readonly #carrier: Carrier;
+  /** Exists for a student. */
+  readonly #quality: QualityReporter | undefined;
   /** A request is keyed by its call ID until the worker has assigned its sequence number. */
   readonly #requestsByCallId = new Map<number, PendingRequest>();
   readonly #requestsBySequence = new Map<number, PendingRequest>();
@@ -137,7 +140,19 @@ export class Session {
       admission.config.session,
       this.role === "tablet",
     );
-    this.#handleEvent = options.handleEvent;
+    if (this.role === "student") {
+      this.#quality = new QualityReporter({
+        gateways,
+        getTokens: () => ({ token: admission.replayToken ?? options.token, fallbackToken: options.token }),
+        className: this.className,
+        getClassId: () => this.classId,
+        session: this.id,
+      });
+    }
+    this.#handleEvent = (event) => {
+      this.#quality?.handleEvent(event);
+      options.handleEvent(event);
+    };
     this.#admission = admission;
     const joinTicket = this.getTicket();
     this.#fetchTicketStatus = () =>
@@ -296,6 +311,7 @@ export class Session {
     this.setCamera(undefined);
     this.setScreen(undefined);
     this.#tabChannel?.close();
+    this.#quality?.close();
     this.#postCommand({ type: "close" });
     for (const resolve of this.#historyReaders) resolve(undefined);
     for (const request of [...this.#requestsByCallId.values(), ...this.#requestsBySequence.values()]) {
@@ -400,6 +416,7 @@ export class Session {
         break;
       case "ended":
       case "error":
+        this.#quality?.close(report.type === "ended" && report.reason === "classEnded");
         this.close();
         break;
     }

@@ -52,6 +52,8 @@ export interface Watch {
   teacherStream: MediaStream;
   /** One audio stream for each student slot. */
   speakerStreams: MediaStream[];
+  /** As that of the session's RTCPeerConnection. */
+  getStats(): Promise<RTCStatsReport>;
   close(): void;
 }
 
@@ -196,7 +198,7 @@ async function openWatch(options: WatchOptions, iceServers: RTCIceServer[]): Pro
         return openWatch(options, fallbackServers);
       }
     }
-    return { gatewayUrl, teacherStream, speakerStreams, close };
+    return { gatewayUrl, teacherStream, speakerStreams, getStats: () => connection.getStats(), close };
   } catch (error) {
     connection.close();
     throw error;

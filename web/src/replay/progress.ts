@@ -12,8 +12,10 @@ const REPORT_INTERVAL_MS = 60_000;
 const DEVICE_COUNT = 1024;
 
 /** Each report has the device's total, so the next one makes up for a failure. */
-function createReport({ device, seconds }: ReplayProgress): RequestInit {
-  return { method: "POST", body: JSON.stringify({ device, seconds: Math.floor(seconds) }), keepalive: true };
+function createReport({ device, seconds: exactSeconds, reportedSeconds }: ReplayProgress): RequestInit {
+  const seconds = Math.floor(exactSeconds);
+  const body = JSON.stringify({ device, seconds, added_seconds: Math.max(seconds - reportedSeconds, 0) });
+  return { method: "POST", body, keepalive: true };
 }
 
 /** Reports the record `key` without a player. A deleted recording has no attendance to report to, so that counts as done. */

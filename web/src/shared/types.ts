@@ -163,6 +163,8 @@ export interface Status {
   node: number;
   roundTripTimeMs: number;
   lossRate: number;
+  /** The teacher's audio that playout has passed over since the join. A gap counts at its end. */
+  missedAudioMs: number;
   /** The time since any connection last delivered a datagram. */
   datagramAgeMs: number;
   /** The bytes of the datagrams that the session has sent and received, with their IPv4, UDP and SRTP headers. */

@@ -1,8 +1,12 @@
 // Text only ever enters the page as text nodes, so names with markup stay text.
 
+export function getElement(id) {
+  return document.getElementById(id);
+}
+
 /** Returns an element with attributes, and children that are nodes or text. */
 export function createElement(tag, attributes = {}, ...children) {
-  const isSVG = ["svg", "g", "rect", "text", "path"].includes(tag);
+  const isSVG = ["svg", "g", "rect", "text", "path", "title"].includes(tag);
   const element = isSVG ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);

@@ -1,11 +1,11 @@
-import { createElement, createVerdict, fillTable, formatCount, formatShare, isOnTime } from "./dom.js";
+import { callAPI } from "./api.js";
+import { createElement, createVerdict, fillTable, formatCount, formatShare, getElement, isOnTime } from "./dom.js";
+import { refreshQuality, showStudentRecords } from "./quality.js";
 import { drawTree } from "./tree.js";
 
 const refreshIntervalMs = 2000;
-const requestTimeoutMs = 8000;
 const layerNames = ["audio only", "low", "medium", "high"];
 
-const getElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
 let lookup;
 let cluster;
@@ -18,18 +18,6 @@ function getFragmentValue(name) {
 // A chat or a document can put quotes and invisible characters around a token, and break its line.
 function storeToken(text) {
   sessionStorage.setItem("token", text.replace(/[\s\p{Cf}\p{Pi}\p{Pf}"'`„]/gu, ""));
-}
-
-async function callAPI(path) {
-  // fetch throws on a header that is not Latin-1. Escaped, such a token gets the gateway's refusal like any other wrong one.
-  const token = encodeURIComponent(sessionStorage.getItem("token"));
-  const response = await fetch(path, {
-    headers: { Authorization: `Bearer ${token}` },
-    signal: AbortSignal.timeout(requestTimeoutMs),
-  });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.message), { status: response.status });
-  return body;
 }
 
 function showFreshness(text, isBad) {
@@ -148,15 +136,20 @@ function showPerson(diagnosis, connections) {
 async function refreshPerson() {
   const requested = lookup;
   if (!requested) return;
-  const path = `/v1/classes/${encodeURIComponent(requested.className)}/people/${encodeURIComponent(requested.user)}`;
+  const classPath = `/v1/classes/${encodeURIComponent(requested.className)}`;
+  const path = `${classPath}/people/${encodeURIComponent(requested.user)}`;
   const person = await callAPI(path).catch((error) => ({ diagnosis: error.message, connections: [] }));
   if (requested === lookup) showPerson(`${requested.user}: ${person.diagnosis}`, person.connections);
+  const table = createElement("table");
+  const description = await showStudentRecords(table, classPath, requested.user, {});
+  if (requested === lookup) getElement("recent-records").replaceChildren(createElement("p", {}, description), createElement("div", { class: "scroll" }, table));
 }
 
 getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
   lookup = { className: getSelectedClass().name, user: getElement("user").value.trim() };
   showPerson("Asking every node…", []);
+  getElement("recent-records").replaceChildren();
   refreshPerson();
 });
 
@@ -164,6 +157,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   storeToken(getElement("token").value);
   refreshCluster();
+  refreshQuality();
 });
 
 function applyFragment() {
@@ -174,8 +168,10 @@ function applyFragment() {
   }
   lookup = undefined;
   showPerson("", []);
+  getElement("recent-records").replaceChildren();
   if (cluster) renderClasses();
   refreshCluster();
+  refreshQuality();
 }
 
 addEventListener("hashchange", applyFragment);

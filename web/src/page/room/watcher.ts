@@ -2,6 +2,8 @@
 
 import { fetchClassInfo, JoinError, type SessionEvent, type Watch, watchClass } from "../../lib";
 import { type Gateways, listGatewayUrls } from "../../lib/gateways";
+import { isReceiving } from "../../lib/quality-reporter";
+import { reportWatchQuality } from "../../lib/watch-quality";
 import { hasErrorCode, readClassInfo } from "../link";
 import { type ExitReason, showEnd } from "../lobby/end-screen";
 import { watchWaitingRoom } from "../lobby/lesson-watch";
@@ -57,9 +59,14 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   offerOutputMute(room, startPlayers);
 
   watchWaitingRoom(room);
+  const stopQualityReports = reportWatchQuality(
+    { gateways: link, getTokens: () => link, className: link.className, getClassId: () => classLink.classId ?? 0 },
+    () => ({ watch, isReceiving: isReceiving(room.state.lifecycle.state), layer: Math.max((layerCount ?? 1) - 1, 0) }),
+  );
 
   function stop(reason: ExitReason): void {
     isStopped = true;
+    stopQualityReports(reason === "classEnded");
     watch?.close();
     showEnd(
       { ...classLink, isRecorded: lobby.info?.isRecorded, isCanceled: room.state.isBeforeScheduledClass() },
@@ -110,6 +117,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
     else if (hasErrorCode(error, "whep_refused") || (watch === undefined && hasErrorCode(error, "invalid_token"))) {
       isStopped = true;
       watch?.close();
+      stopQualityReports(false);
       showMessage(getString("ended.error"), describeError(error));
     } else room.notices.show("failure", describeError(error));
     return (
