@@ -19,10 +19,10 @@ type outage struct {
 // dialPeer returns a connection with a complete handshake, or nil once ctx is canceled. It runs one handshake at a time, because the
 // kernel of a paused or overloaded peer accepts every connection.
 func (l *peerSender) dialPeer(ctx context.Context, o *outage) *tls.Conn {
-	for {
+	for ctx.Err() == nil {
 		tcp := l.connectTCP(ctx, o)
 		if tcp == nil {
-			return nil
+			break
 		}
 		timeout := min(max(time.Since(o.startedAt), dialTimeout), maxHandshakeTimeout)
 		handshakeContext, cancel := context.WithTimeout(ctx, timeout)
@@ -35,6 +35,7 @@ func (l *peerSender) dialPeer(ctx context.Context, o *outage) *tls.Conn {
 		plain.Close()
 		l.logDialFailure(ctx, o, err)
 	}
+	return nil
 }
 
 // connectTCP returns the first of overlapping attempts to succeed, or nil once ctx is canceled. An unanswered attempt costs the peer

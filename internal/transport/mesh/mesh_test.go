@@ -185,6 +185,7 @@ func TestSenderReconnectsAfterRestart(t *testing.T) {
 }
 
 func TestSenderAbandonsSilentConnection(t *testing.T) {
+	t.Parallel()
 	cluster := newTestCluster(t)
 	receiver := cluster.startReceiver(anyPort)
 	var isPartitioned atomic.Bool
@@ -201,6 +202,7 @@ func TestSenderAbandonsSilentConnection(t *testing.T) {
 }
 
 func TestBulkMessageDoesNotDelayOthers(t *testing.T) {
+	t.Parallel()
 	cluster := newTestCluster(t)
 	receiver := cluster.startReceiver(anyPort)
 	var hasStalled atomic.Bool

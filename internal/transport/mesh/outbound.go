@@ -61,6 +61,23 @@ func (o *outbound) waitForOutage(cancelDial context.CancelFunc) (hasWorked bool,
 	return hasWorked, cause
 }
 
+// waitForSlowPeer delays the dial of a successor while the peer's kernel acknowledges the silent connection's data. The path then works,
+// and a handshake would only add to the load of the process that has no time for a report. It also returns once ctx is canceled.
+func (o *outbound) waitForSlowPeer(ctx context.Context) {
+	tcp := o.connection.NetConn().(*handshakeConn).tcp
+	for deadline := time.Now().Add(slowPeerTimeout); !isRetransmitting(tcp) && time.Now().Before(deadline); {
+		select {
+		case <-time.After(reminderDelay):
+			// Only data in flight shows whether the path still works.
+			o.keepalive.Reset(0)
+		case <-o.ctx.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // waitForSilence returns errSilent at the silence timer's deadline, or the cause of the connection's end. A timer that fires late shows
 // a stall of this process, during which it could not read a report. The wait is therefore extended once by that lateness.
 func (o *outbound) waitForSilence() error {

@@ -76,3 +76,15 @@ func hasPeerClosed(connection net.Conn) (isClosed bool) {
 	}
 	return isClosed
 }
+
+// isRetransmitting reports whether TCP's retransmission timer has expired since the last acknowledgement, or connection is closed.
+func isRetransmitting(connection net.Conn) bool {
+	hasTimedOut := true
+	if raw, isRaw := useRawIO(connection).(*rawConn); isRaw {
+		_ = raw.descriptor.Control(func(fd uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			hasTimedOut = err != nil || info.Retransmits > 0
+		})
+	}
+	return hasTimedOut
+}

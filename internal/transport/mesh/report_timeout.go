@@ -9,6 +9,8 @@ const (
 	maxReportTimeout = 2 * time.Second
 	// bulkReportTimeout outlasts TCP's repeated retransmissions, because a redial restarts a large message from its first byte.
 	bulkReportTimeout = 5 * time.Second
+	// slowPeerTimeout is added while TCP delivers the data, because the acknowledgements may come from a proxy that has lost the peer.
+	slowPeerTimeout = 5 * time.Second
 )
 
 // reportDelayMeter derives a connection's timeout from the time that the peer has recently needed to answer a reminder.
