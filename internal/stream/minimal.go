@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"math"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -17,8 +16,12 @@ const (
 	// MinimalTimeout is the silence after which either end doubts the other. It outlasts one lost batch, and leaves a standby the time to
 	// deliver the missing audio.
 	MinimalTimeout = 750 * time.Millisecond
-	// unmeasuredLossRate is assumed of a link that has not shown its loss yet.
-	unmeasuredLossRate = 0.2
+	// A link that is not known to be clean is flushed every minimalLossyTick. Any link is flushed every minimalRepairTick while it has
+	// unacknowledged audio of minimalRepairAge or older.
+	minimalLossyTick                    = 200 * time.Millisecond
+	minimalRepairTick, minimalRepairAge = 80 * time.Millisecond, 400 * time.Millisecond
+	// minimalLossRate is the least loss that the repair rule assumes, so that each flush repeats the unacknowledged audio.
+	minimalLossRate = 0.35
 )
 
 // HasMinimalService reports whether either end of the session announces the minimal service.
@@ -26,13 +29,18 @@ func (s *Session) HasMinimalService() bool {
 	return s.Policy.LongTick == wire.MinimalTick || s.acknowledger.peerLongTick == wire.MinimalTick
 }
 
-// GetSparsestTick returns the longest tick at which the sends within span are all lost with a probability of at most missRate.
-func (s *Session) GetSparsestTick(span time.Duration, missRate float64) time.Duration {
-	lossRate := max(s.Path.Loss.GetRate(), s.acknowledger.loss.GetRate(), missRate)
-	if !s.IsLossy() && !s.Path.Loss.IsMeasured() {
-		lossRate = max(lossRate, unmeasuredLossRate)
+// ChooseMinimalTick returns the time from a flush at now to the next one. The owner calls it before it queues new audio.
+// It follows the acknowledgements and not the loss rate, whose estimate takes half a minute at so few packets.
+func (s *Session) ChooseMinimalTick(now timeline.Instant) time.Duration {
+	tick := minimalLossyTick
+	if loss := &s.Path.Loss; !s.IsLossy() && loss.IsMeasured() && loss.GetRate() <= CleanLossRate {
+		tick = wire.MinimalTick
 	}
-	return time.Duration(float64(span) * math.Log(lossRate) / math.Log(missRate))
+	s.trimQueues(now)
+	if age := s.GetUndeliveredAudioAge(now); age > 0 && !s.isPeerAbsent(now) {
+		return min(max(minimalRepairAge-age, minimalRepairTick), tick)
+	}
+	return tick
 }
 
 // GetRepairDeadline returns interval after the last flush if the peer has yet to acknowledge any data, and otherwise timeline.Never.

@@ -29,7 +29,7 @@ def summarize_report(path, start, end):
     report = json.load(open(path))
     count_listeners = lambda first, last: round(count_frames(report, first, last)[0] / FRAME_RATE / (last - first))
     shares = [100 * on_time / max(expected, 1) for on_time, expected in (count_frames(report, start, end, (link,)) for link in LINKS)]
-    health = report["processes"]["generator_health"]
+    health = (report.get("processes") or {}).get("generator_health", {"late_timer_count": 0, "timer_count": 1})
     lost_count = sum(row["value"] for row in report["checks"] + report["reported"]
                      if row["metric"] in ("lost_events", "overdue_events") and row["scope"].startswith("all classes") and not row.get("window"))
     print(f"listeners={count_listeners(start, end)} by_link={'/'.join(f'{share:.2f}' for share in shares)} missing_events={lost_count:.0f}"
