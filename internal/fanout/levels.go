@@ -51,7 +51,7 @@ type costModel struct {
 
 // cpuCosts is in microseconds, and egressCosts in bytes.
 var (
-	cpuCosts    = costModel{minimal: 110, ordinary: 240, videoByte: 0.001}
+	cpuCosts    = costModel{minimal: 90, ordinary: 240, videoByte: 0.001}
 	egressCosts = costModel{minimal: 12_000, ordinary: 15_000, videoByte: 1}
 )
 

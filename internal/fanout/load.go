@@ -36,8 +36,8 @@ const noLag = time.Duration(math.MaxInt64)
 
 // loadMeter measures how much of its capacity a worker uses. Up to all of it, that is the load. Beyond, the worker is late.
 type loadMeter struct {
-	// cpuLoad and egressLoad are moving averages of the demand divided by the capacity.
-	cpuLoad, egressLoad float64
+	// cpuLoad and egressLoad are moving averages of the demand divided by the capacity. handshakeLoad is the handshakes' part of cpuLoad.
+	cpuLoad, handshakeLoad, egressLoad float64
 	// lag is the least delay of a visit to a viewer in the last period, and previousLag that of the period before. The minimum
 	// ignores a stall and a keyframe's burst, after which a worker with spare time catches up. lastingLag is their moving average,
 	// which also outlasts a garbage collection.
@@ -66,6 +66,7 @@ func (m *loadMeter) finishPeriod(now timeline.Instant, transport link.Load, egre
 	m.lastingLag += time.Duration(min(elapsed.Seconds()/lagTimeConstant.Seconds(), 1) * float64(min(m.lag, wire.MaxAudioAge)-m.lastingLag))
 
 	m.cpuLoad += averageWeight * (1 - transport.IdleShare - m.cpuLoad)
+	m.handshakeLoad += averageWeight * (transport.HandshakeShare - m.handshakeLoad)
 	if m.isBehind() && m.lag > toleratedLag {
 		// After a sudden overload, the average would otherwise bring the video back at once.
 		m.cpuLoad = max(m.cpuLoad, 1)

@@ -31,6 +31,7 @@ func TestFullServerAdmitsRefusesAndSuspendsByItsLoadAndLag(t *testing.T) {
 		idleShares     [2]float64
 		lags           [2]time.Duration
 		handshakeWait  time.Duration
+		handshakeShare float64
 		waitingCount   int
 		expectedChange int
 		expectedPolicy link.HandshakePolicy
@@ -41,7 +42,7 @@ func TestFullServerAdmitsRefusesAndSuspendsByItsLoadAndLag(t *testing.T) {
 		"varying idle time": {idleShares: [2]float64{0, 0.2}, waitingCount: 200, expectedPolicy: link.RefuseStandbyHandshakes},
 		"long list":         {waitingCount: 300, expectedPolicy: link.RefuseHandshakes},
 		"audio before handshake": {
-			handshakeWait: time.Second, waitingCount: 1000, expectedChange: 1, expectedPolicy: link.AdmitAllHandshakes,
+			handshakeWait: time.Second, handshakeShare: 0.2, waitingCount: 1000, expectedChange: 1, expectedPolicy: link.AdmitAllHandshakes,
 		},
 		"stalls": {
 			lags: [2]time.Duration{longLag / 2, 0}, waitingCount: 1, expectedPolicy: link.RefuseStandbyHandshakes,
@@ -56,6 +57,7 @@ func TestFullServerAdmitsRefusesAndSuspendsByItsLoadAndLag(t *testing.T) {
 		network := &loadedNetwork{}
 		s, now := NewServer(stream.NewHost(network)), timeline.Instant(0).Add(time.Minute)
 		s.overloadController.startedAt, s.overloadController.cpuLoad = now, 1
+		s.overloadController.handshakeLoad = test.handshakeShare
 		channel := NewChannel(&timeline.Clock{}, nil, nil)
 		for index := range servedCount + test.waitingCount {
 			identity := link.Identity{Role: link.RoleStudent, User: class.UserID(fmt.Sprint(index))}
@@ -65,7 +67,7 @@ func TestFullServerAdmitsRefusesAndSuspendsByItsLoadAndLag(t *testing.T) {
 		}
 		for index := range period / controlPeriod {
 			now = now.Add(controlPeriod)
-			network.load = link.Load{IdleShare: test.idleShares[index%2], HandshakeWait: test.handshakeWait}
+			network.load = link.Load{IdleShare: test.idleShares[index%2], HandshakeWait: test.handshakeWait, HandshakeShare: test.handshakeShare}
 			s.overloadController.minLag = test.lags[index%2]
 			s.controlLoad(now)
 		}

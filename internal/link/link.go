@@ -170,6 +170,8 @@ type Load struct {
 	IsContended bool
 	// IdleShare is the recent share of the time, from 0 to 1, in which the goroutine waited.
 	IdleShare float64
+	// HandshakeShare is the recent share of the time that students' handshakes have taken of the goroutine's own CPU or quota.
+	HandshakeShare float64
 	// HandshakeWait is the time that a student without media is expected to wait for a handshake.
 	HandshakeWait time.Duration
 	// WakeDelay is the total time by which the goroutine has woken late, mostly because other threads had its CPU.

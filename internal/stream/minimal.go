@@ -29,11 +29,23 @@ func (s *Session) HasMinimalService() bool {
 	return s.Policy.LongTick == wire.MinimalTick || s.acknowledger.peerLongTick == wire.MinimalTick
 }
 
+// HasShownLoss is IsLossy for a session with so few packets that a proof would take half a minute.
+func (s *Session) HasShownLoss() bool { return s.IsLossy() || s.Path.Loss.GetRate() > CleanLossRate }
+
+// HasSilentPeer reports whether the peer has sent nothing for longer than a burst of loss explains. Under the minimal service a lossy
+// link carries only a few acknowledgements a second, so two bursts can erase those of a whole second.
+func (s *Session) HasSilentPeer(now timeline.Instant) bool {
+	if s.Policy.LongTick == wire.MinimalTick && s.HasShownLoss() {
+		return s.HasLostUplink(now)
+	}
+	return s.GetSilence(now) > MaxAudioAge
+}
+
 // ChooseMinimalTick returns the time from a flush at now to the next one. The owner calls it before it queues new audio.
 // It follows the acknowledgements and not the loss rate, whose estimate takes half a minute at so few packets.
 func (s *Session) ChooseMinimalTick(now timeline.Instant) time.Duration {
 	tick := minimalLossyTick
-	if loss := &s.Path.Loss; !s.IsLossy() && loss.IsMeasured() && loss.GetRate() <= CleanLossRate {
+	if s.Path.Loss.IsMeasured() && !s.HasShownLoss() {
 		tick = wire.MinimalTick
 	}
 	s.trimQueues(now)
@@ -43,8 +55,10 @@ func (s *Session) ChooseMinimalTick(now timeline.Instant) time.Duration {
 	return tick
 }
 
-// GetRepairDeadline returns interval after the last flush if the peer has yet to acknowledge any data, and otherwise timeline.Never.
+// GetRepairDeadline returns when a session is next flushed whose peer has yet to acknowledge any data, and otherwise timeline.Never.
+// That is interval after the last flush, or later if the peer has been silent for longer than between two pings.
 func (s *Session) GetRepairDeadline(interval time.Duration) timeline.Instant {
+	interval = max(interval, s.GetSilence(s.flushedAt)-standbyPingInterval)
 	for queueID := range queueCount {
 		if s.GetQueueLength(queueID) > 0 {
 			return s.flushedAt.Add(interval)

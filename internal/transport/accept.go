@@ -21,8 +21,8 @@ const activePasswordSuffix = "/active"
 // the packet's addresses, so after an address change it is often not the session's owner.
 func (l *Loop) receiveOnListener(kind packetType, packet *udp.Packet) {
 	if packet.IsStale {
-		// Late answers would only make the students ask again. The few others carry the class.
-		if c := l.byAddress.findConnection(packet.Remote); c == nil || c.isStudent {
+		// Late answers would only make the students ask again. The few others carry the class, and a closing alert ends some of the load.
+		if c := l.byAddress.findConnection(packet.Remote); c == nil || c.isStudent && (kind != packetDTLS || c.state != stateOpen) {
 			l.countDrop(DropStaleInput)
 			return
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/pion/stun/v4"
 
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/transport/admission"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -17,11 +16,18 @@ var _ link.LoadMeter = (*Endpoint)(nil)
 
 // GetLoad implements link.LoadMeter.
 func (e *Endpoint) GetLoad() link.Load {
-	backlog := &e.loop.backlog
-	return link.Load{
-		IdleShare: backlog.GetIdleShare(), HandshakeWait: backlog.GetWait(admission.PriorityMedia),
-		WakeDelay: e.loop.getWakeDelay(), IsContended: backlog.IsContended(),
+	l := e.loop
+	load := l.backlog.GetLoad()
+	load.WakeDelay = l.getWakeDelay()
+	if l.hasCPUsForHandshakes() && (l.quotaCPUCount == 0 || l.quotaCPUCount > 1) {
+		load.HandshakeShare = 0
 	}
+	return load
+}
+
+// hasCPUsForHandshakes reports whether the process may use a CPU for each of its loops and each handshake that computes.
+func (l *Loop) hasCPUsForHandshakes() bool {
+	return l.server != nil && runtime.NumCPU() >= len(l.server.loops)+cap(l.cryptoSlots)
 }
 
 // SetHandshakePolicy implements link.LoadMeter.
@@ -120,7 +126,7 @@ func (l *Loop) advanceBacklog() {
 		}
 	}
 	// With fewer CPUs, a worker also waits for its own handshakes.
-	if l.server != nil && runtime.NumCPU() >= len(l.server.loops)+cap(l.cryptoSlots) {
+	if l.hasCPUsForHandshakes() {
 		l.backlog.RecordWakeDelay(l.now, l.getWakeDelay())
 	}
 	l.addQuotaTime()

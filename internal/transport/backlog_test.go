@@ -208,7 +208,7 @@ func TestLongTurnIsNoIdleTime(t *testing.T) {
 		time.Sleep(150 * time.Millisecond)
 		l.readClock()
 		l.advanceBacklog()
-		idleShare = l.backlog.GetIdleShare()
+		idleShare = l.backlog.GetLoad().IdleShare
 	})
 	if idleShare > 0.01 {
 		t.Errorf("the idle share is %.2f during a turn of 150 ms, expected 0", idleShare)

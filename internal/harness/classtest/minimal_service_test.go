@@ -1,10 +1,13 @@
 package classtest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -45,7 +48,7 @@ func TestRefusedStudentIsToldAndAsksRarelyUntilThereIsRoom(t *testing.T) {
 			crowd := c.joinCrowd(70, 250*time.Millisecond, firstRelay)
 			c.RunFor(5 * time.Second)
 			// The relay can no longer get back under its refusal's lag.
-			c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost.Multiply(1.3))
+			c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost.Multiply(1.45))
 			return crowd
 		},
 		"full waiting list": func(c *cluster) []*person {
@@ -83,4 +86,38 @@ func checkRefusal(t *testing.T, c *cluster, teacher *person, crowd []*person) {
 	}
 	c.waitUntil("the student plays", 5*time.Second, func() bool { return len(student.played) > 0 })
 	student.checkHears(teacher)
+}
+
+func TestMinimalServiceGivesNewStudentsOnBadLinksTheirAudio(t *testing.T) {
+	// These are the first seconds on the worst link of the reference mix. T1 applies to the mean of all bad links.
+	const maxMissedShare = 0.007
+	c, _, _ := startMinimalService(t)
+	badLink := netem.Params{Delay: 50 * time.Millisecond, LossRate: 0.4}
+	frameCount, missedCount := 0, 0
+	// Each student leaves before the relay can have measured the loss.
+	for index := range 20 {
+		config := participant.Config{Relays: []link.NodeID{firstRelay}}
+		student := c.joinWithConfig(link.RoleStudent, class.UserID(fmt.Sprint("bad-", index)), badLink, config)
+		c.waitUntil("the student plays", 10*time.Second, func() bool { return len(student.played) > 0 })
+		c.RunFor(5 * time.Second)
+		count := int(student.played[len(student.played)-1].Sequence-student.played[0].Sequence) + 1
+		frameCount, missedCount = frameCount+count, missedCount+count-len(student.played)
+		student.host.Call(student.Close)
+	}
+	if float64(missedCount) > maxMissedShare*float64(frameCount) {
+		t.Errorf("the students missed %d of %d frames, expected a share of at most %v", missedCount, frameCount, maxMissedShare)
+	}
+}
+
+func TestWaitingStudentKeepsTheConnectionOverALossyUplink(t *testing.T) {
+	c, teacher, _, _ := startFullRelay(t)
+	lossyLink := netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.2}
+	student := c.joinWaitingStudents("lossy-", 1, 0, lossyLink)[0]
+	lossyLink.LossRate = 0.7
+	student.link.Up.SetParams(c.GetTime(), lossyLink)
+	for strokeID := range uint64(480) {
+		teacher.submitRequest(makeDraw(1+strokeID, 0, 5))
+		c.RunFor(250 * time.Millisecond)
+		student.failIf(student.getNode() == 0, "has lost the connection at stroke", strokeID)
+	}
 }

@@ -121,6 +121,10 @@ func (c *cluster) joinWaitingStudents(prefix string, count int, interval time.Du
 		students = append(students, c.joinWithConfig(link.RoleStudent, class.UserID(fmt.Sprint(prefix, index)), params, config))
 		c.RunFor(interval)
 	}
+	// A relay refuses students while it is late, and they ask again.
+	c.waitUntil("every student is connected", time.Minute, func() bool {
+		return !slices.ContainsFunc(students, func(p *person) bool { return p.getNode() == 0 })
+	})
 	c.RunFor(10 * time.Second)
 	return students
 }
@@ -158,26 +162,38 @@ func TestWaitingStudentsGetEventsInTimeAlthoughTheyOutnumberTheServed(t *testing
 	}
 }
 
-func TestWaitingStudentsOnLossyLinksGetEventsInTime(t *testing.T) {
+// measureLossyEventDelay returns measureEventDelay of 40 students with lossRate, who wait behind crowdSize others at a relay with cost.
+func measureLossyEventDelay(t *testing.T, cost kernel.CPUCost, crowdSize int, pause time.Duration, lossRate float64) time.Duration {
 	c, teacher := startClass(t, clusterOptions{})
-	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowRelayCost.Multiply(0.5))
-	c.joinCrowd(125, 250*time.Millisecond, firstRelay)
-	students := c.joinWaitingStudents("lossy-", 40, 250*time.Millisecond, netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.2})
-	if delay := c.measureEventDelay(teacher, students, 120, 250*time.Millisecond); delay > promisedEventDelay {
+	c.processes[firstRelay].GetHosts()[0].SetCPUCost(cost)
+	c.joinCrowd(crowdSize, 250*time.Millisecond, firstRelay)
+	c.RunFor(pause)
+	students := c.joinWaitingStudents("lossy-", 40, 250*time.Millisecond, netem.Params{Delay: 30 * time.Millisecond, LossRate: lossRate})
+	return c.measureEventDelay(teacher, students, 120, 250*time.Millisecond)
+}
+
+func TestWaitingStudentsOnLossyLinksGetEventsInTime(t *testing.T) {
+	if delay := measureLossyEventDelay(t, slowRelayCost.Multiply(0.5), 125, 0, 0.2); delay > promisedEventDelay {
 		t.Errorf("an event was %v late, expected at most %v", delay, promisedEventDelay)
 	}
 }
 
 func TestWaitingStudentsOnLossyLinksGetEventsFromASlowerRelay(t *testing.T) {
 	const maxDelay = 4 * time.Second
-	c, teacher := startClass(t, clusterOptions{})
 	cost := slowRelayCost
 	cost.Send = 3 * time.Millisecond
-	c.processes[firstRelay].GetHosts()[0].SetCPUCost(cost)
-	c.joinCrowd(110, 250*time.Millisecond, firstRelay)
-	c.RunFor(8 * time.Second)
-	students := c.joinWaitingStudents("lossy-", 40, 250*time.Millisecond, netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.2})
-	delay := c.measureEventDelay(teacher, students, 120, 250*time.Millisecond)
+	if delay := measureLossyEventDelay(t, cost, 110, 8*time.Second, 0.2); delay >= maxDelay {
+		t.Errorf("an event was %v late, expected under %v", delay, maxDelay)
+	}
+}
+
+func TestWaitingStudentsOnBadLinksGetEventsInTime(t *testing.T) {
+	const maxDelay = 6 * time.Second
+	var delay time.Duration
+	// The longest run of losses varies, so the test takes that of two phases.
+	for _, pause := range []time.Duration{0, 14 * time.Millisecond} {
+		delay = max(delay, measureLossyEventDelay(t, slowRelayCost.Multiply(0.5), 125, pause, 0.4))
+	}
 	if delay >= maxDelay {
 		t.Errorf("an event was %v late, expected under %v", delay, maxDelay)
 	}

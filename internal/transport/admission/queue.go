@@ -95,6 +95,9 @@ type Queue[Session any] struct {
 	idleShare float64
 	busyTime  time.Duration
 	updatedAt timeline.Instant
+	// handshakeShare is the recent share of the time that handshakes computed. Those that have started since updatedAt cost startedCost.
+	handshakeShare float64
+	startedCost    time.Duration
 	// delayShare is the recent share of the time in which the loop waited for a CPU. It had waited for wakeDelay at updatedAt.
 	delayShare     float64
 	wakeDelay      time.Duration
@@ -138,8 +141,10 @@ func (q *Queue[Session]) RecordBusyTime(now timeline.Instant, busyTime time.Dura
 		return
 	}
 	idleShare := max(1-float64(busyTime-q.busyTime)/float64(elapsed), 0)
-	q.idleShare += (idleShare - q.idleShare) * min(float64(elapsed)/float64(idleTimeConstant), 1)
-	q.busyTime, q.updatedAt = busyTime, now
+	weight := min(float64(elapsed)/float64(idleTimeConstant), 1)
+	q.idleShare += (idleShare - q.idleShare) * weight
+	q.handshakeShare += (float64(q.startedCost)/float64(elapsed) - q.handshakeShare) * weight
+	q.busyTime, q.updatedAt, q.startedCost = busyTime, now, 0
 	for priority := range PriorityCount {
 		l, share := &q.lanes[priority], q.getShare(priority)
 		l.credit = min(l.credit+time.Duration(share*float64(elapsed)), time.Duration(share*float64(maxCredit)))
@@ -154,7 +159,8 @@ func (q *Queue[Session]) getShare(priority Priority) float64 {
 		spareShare = min(spareShare, (1-q.idleShare)/contendedBusyDivisor)
 	}
 	if priority == PriorityMedia && q.Policy == link.RefuseStandbyHandshakes {
-		spareShare = max(spareShare, minMediaShare)
+		// No video competes for the spare time, so handshakes take four fifths of it in place of two thirds.
+		spareShare *= 2
 	}
 	if priority == PriorityMedia {
 		return min(max(mediaIdleFactor*spareShare, minMediaShare), 1)
@@ -162,8 +168,12 @@ func (q *Queue[Session]) getShare(priority Priority) float64 {
 	return max(standbyIdleShare*spareShare, minStandbyShare)
 }
 
-// GetIdleShare returns the recent share of the time, from 0 to 1, in which the loop waited.
-func (q *Queue[Session]) GetIdleShare() float64 { return q.idleShare }
+// GetLoad returns the measurements of a loop that shares its CPU with the handshakes.
+func (q *Queue[Session]) GetLoad() link.Load {
+	return link.Load{
+		IdleShare: q.idleShare, HandshakeShare: q.handshakeShare, HandshakeWait: q.GetWait(PriorityMedia), IsContended: q.IsContended(),
+	}
+}
 
 // GetWait returns how long a new entry of priority is expected to wait. The oldest entry corrects the estimate if other
 // processes take the time in which the loop is idle.
@@ -208,6 +218,7 @@ func (q *Queue[Session]) TryStart(entry *Entry[Session]) bool {
 		// A lane owes at most one handshake, so standbys do not pay for a whole crowd before them.
 		q.lanes[priority].credit = max(q.lanes[priority].credit, 0) - q.cost
 	}
+	q.startedCost += q.cost
 	entry.Remove()
 	return true
 }

@@ -29,7 +29,7 @@ func (n *hostNetwork) GetLoad() link.Load {
 	if n.cpu == nil {
 		return link.Load{IdleShare: 1}
 	}
-	return link.Load{IdleShare: n.cpu.backlog.GetIdleShare(), HandshakeWait: n.cpu.backlog.GetWait(admission.PriorityMedia)}
+	return n.cpu.backlog.GetLoad()
 }
 
 // SetHandshakePolicy implements link.LoadMeter.
