@@ -67,7 +67,9 @@ func TestFullServerAdmitsRefusesAndSuspendsByItsLoadAndLag(t *testing.T) {
 		}
 		for index := range period / controlPeriod {
 			now = now.Add(controlPeriod)
-			network.load = link.Load{IdleShare: test.idleShares[index%2], HandshakeWait: test.handshakeWait, HandshakeShare: test.handshakeShare}
+			network.load = link.Load{
+				IdleShare: test.idleShares[index%2], HandshakeWait: test.handshakeWait, HandshakeShare: test.handshakeShare,
+			}
 			s.overloadController.minLag = test.lags[index%2]
 			s.controlLoad(now)
 		}

@@ -48,7 +48,7 @@ func TestRefusedStudentIsToldAndAsksRarelyUntilThereIsRoom(t *testing.T) {
 			crowd := c.joinCrowd(70, 250*time.Millisecond, firstRelay)
 			c.RunFor(5 * time.Second)
 			// The relay can no longer get back under its refusal's lag.
-			c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost.Multiply(1.45))
+			c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost.Multiply(1.3))
 			return crowd
 		},
 		"full waiting list": func(c *cluster) []*person {

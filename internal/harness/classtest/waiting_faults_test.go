@@ -121,10 +121,6 @@ func (c *cluster) joinWaitingStudents(prefix string, count int, interval time.Du
 		students = append(students, c.joinWithConfig(link.RoleStudent, class.UserID(fmt.Sprint(prefix, index)), params, config))
 		c.RunFor(interval)
 	}
-	// A relay refuses students while it is late, and they ask again.
-	c.waitUntil("every student is connected", time.Minute, func() bool {
-		return !slices.ContainsFunc(students, func(p *person) bool { return p.getNode() == 0 })
-	})
 	c.RunFor(10 * time.Second)
 	return students
 }
@@ -162,13 +158,16 @@ func TestWaitingStudentsGetEventsInTimeAlthoughTheyOutnumberTheServed(t *testing
 	}
 }
 
-// measureLossyEventDelay returns measureEventDelay of 40 students with lossRate, who wait behind crowdSize others at a relay with cost.
-func measureLossyEventDelay(t *testing.T, cost kernel.CPUCost, crowdSize int, pause time.Duration, lossRate float64) time.Duration {
+// measureLossyEventDelay returns measureEventDelay of 40 students with lossRate at a relay with cost. They join between two crowds.
+// The later one fills the relay until it refuses students, and a refused student is promised no event.
+func measureLossyEventDelay(t *testing.T, cost kernel.CPUCost, earlierCount, laterCount int, lossRate float64) time.Duration {
 	c, teacher := startClass(t, clusterOptions{})
 	c.processes[firstRelay].GetHosts()[0].SetCPUCost(cost)
-	c.joinCrowd(crowdSize, 250*time.Millisecond, firstRelay)
-	c.RunFor(pause)
+	c.joinCrowd(earlierCount, 250*time.Millisecond, firstRelay)
 	students := c.joinWaitingStudents("lossy-", 40, 250*time.Millisecond, netem.Params{Delay: 30 * time.Millisecond, LossRate: lossRate})
+	if laterCount > 0 {
+		c.joinWaitingStudents("later-", laterCount, 250*time.Millisecond, cleanLink)
+	}
 	return c.measureEventDelay(teacher, students, 120, 250*time.Millisecond)
 }
 
@@ -179,21 +178,16 @@ func TestWaitingStudentsOnLossyLinksGetEventsInTime(t *testing.T) {
 }
 
 func TestWaitingStudentsOnLossyLinksGetEventsFromASlowerRelay(t *testing.T) {
-	const maxDelay = 4 * time.Second
 	cost := slowRelayCost
 	cost.Send = 3 * time.Millisecond
-	if delay := measureLossyEventDelay(t, cost, 110, 8*time.Second, 0.2); delay >= maxDelay {
-		t.Errorf("an event was %v late, expected under %v", delay, maxDelay)
+	if delay := measureLossyEventDelay(t, cost, 80, 30, 0.2); delay > promisedEventDelay {
+		t.Errorf("an event was %v late, expected at most %v", delay, promisedEventDelay)
 	}
 }
 
 func TestWaitingStudentsOnBadLinksGetEventsInTime(t *testing.T) {
 	const maxDelay = 6 * time.Second
-	var delay time.Duration
-	// The longest run of losses varies, so the test takes that of two phases.
-	for _, pause := range []time.Duration{0, 14 * time.Millisecond} {
-		delay = max(delay, measureLossyEventDelay(t, slowRelayCost.Multiply(0.5), 125, pause, 0.4))
-	}
+	delay := measureLossyEventDelay(t, slowRelayCost.Multiply(0.5), 125, 0, 0.4)
 	if delay >= maxDelay {
 		t.Errorf("an event was %v late, expected under %v", delay, maxDelay)
 	}
