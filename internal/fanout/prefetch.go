@@ -9,6 +9,8 @@ import (
 // senderPipeline prefetches the senders of a batch of datagrams a few at a time, so that their memory loads while earlier
 // datagrams are processed. Prefetching all at once would stall on the CPU's limit of outstanding cache misses.
 type senderPipeline struct {
+	// pending is the host's queue.
+	pending     *prefetch.Queue
 	subscribers []*Subscriber
 	// Of the first subscribers, processedCount are processed, queueCount have their queues prefetched, and fieldCount their fields.
 	processedCount, queueCount, fieldCount int
@@ -18,10 +20,11 @@ type senderPipeline struct {
 func (p *senderPipeline) advanceTo(subscriber *Subscriber) {
 	offset := slices.Index(p.subscribers[p.processedCount:], subscriber)
 	if offset < 0 {
-		subscriber.Session.PrefetchForAck()
 		return
 	}
 	p.processedCount += offset + 1
+	p.prefetchThrough(p.processedCount - 1)
+	p.pending.LoadAll()
 	p.prefetchThrough(p.processedCount)
 }
 
@@ -36,6 +39,6 @@ func (p *senderPipeline) prefetchThrough(lastIndex int) {
 
 func (p *senderPipeline) prefetchFields(lastIndex int) {
 	for ; p.fieldCount < min(lastIndex+1, len(p.subscribers)); p.fieldCount++ {
-		prefetch.LoadValue(p.subscribers[p.fieldCount])
+		prefetch.AddValue(p.pending, p.subscribers[p.fieldCount])
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/cpu/prefetch"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -32,9 +33,9 @@ func (v *visitSchedule) schedule(now, deadline timeline.Instant, subscriber *Sub
 func (*visitSchedule) cancel(subscriber *Subscriber) { subscriber.dueSlot = 0 }
 
 // serveDue serves one batch of each wheel, and returns the next deadline. serve gets the lag of its own visit.
-func (v *visitSchedule) serveDue(now timeline.Instant, serve func(subscriber *Subscriber, lag time.Duration)) timeline.Instant {
+func (v *visitSchedule) serveDue(now timeline.Instant, pending *prefetch.Queue, serve func(*Subscriber, time.Duration)) timeline.Instant {
 	for _, w := range [...]*wheel{&v.small, &v.large} {
-		w.serveDue(now, maxServedCount, func(subscriber *Subscriber) { serve(subscriber, w.getLag(now)) })
+		w.serveDue(now, maxServedCount, pending, func(subscriber *Subscriber) { serve(subscriber, w.getLag(now)) })
 	}
 	return max(min(v.small.getDeadline(), v.large.getDeadline()), now)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/cpu/prefetch"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -108,10 +109,10 @@ func TestIdleSubscribersDoNotEndABatchOfVisits(t *testing.T) {
 	const now = timeline.Instant(wheelSlotMicroseconds)
 	var w wheel
 	for range 3 * maxServedCount {
-		w.schedule(now, now, &Subscriber{Session: stream.NewSession(now, &stream.Host{}, 0, stream.Policy{})})
+		w.schedule(now, now, &Subscriber{Session: stream.NewSession(now, stream.NewHost(nil), 0, stream.Policy{})})
 	}
 	servedCount := 0
-	if w.serveDue(now, maxServedCount, func(*Subscriber) { servedCount++ }); servedCount != 3*maxServedCount {
+	if w.serveDue(now, maxServedCount, new(prefetch.Queue), func(*Subscriber) { servedCount++ }); servedCount != 3*maxServedCount {
 		t.Errorf("%d idle subscribers were served, expected %d", servedCount, 3*maxServedCount)
 	}
 }

@@ -48,7 +48,7 @@ func (w *wheel) schedule(now, deadline timeline.Instant, subscriber *Subscriber)
 // serveDue calls serve for the subscribers that are due. It serves each slot in the order of the cohorts.
 // It stops after maxCount active or waiting subscribers, so that the driver receives between batches. An idle one only gets
 // the answer to a datagram, and thousands of those would leave the media no part of a batch.
-func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscriber)) {
+func (w *wheel) serveDue(now timeline.Instant, maxCount int, pending *prefetch.Queue, serve func(*Subscriber)) {
 	for servedCount := 0; w.count > 0; {
 		if len(w.unserved) == 0 {
 			if w.next*wheelSlotMicroseconds > int64(now) {
@@ -65,7 +65,7 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 		}
 		subscriber := w.unserved[0].subscriber
 		w.unserved[0], w.unserved = visit{}, w.unserved[1:]
-		if prefetchAhead(w.unserved); subscriber.dueSlot == w.next-1 {
+		if prefetchAhead(pending, w.unserved); subscriber.dueSlot == w.next-1 {
 			subscriber.dueSlot = 0
 			if serve(subscriber); subscriber.Feed.IsActive() || subscriber.Feed.IsStateOnly {
 				servedCount++
@@ -92,9 +92,10 @@ func (w *wheel) getDeadline() timeline.Instant {
 
 // prefetchAhead prepares the visits to the next two subscribers. The first one's fields, which locate its
 // queues, were prefetched by the previous call.
-func prefetchAhead(visits []visit) {
+func prefetchAhead(pending *prefetch.Queue, visits []visit) {
+	pending.LoadAll()
 	if len(visits) > 1 {
-		prefetch.LoadValue(visits[1].subscriber)
+		prefetch.AddValue(pending, visits[1].subscriber)
 	}
 	if len(visits) > 0 {
 		visits[0].subscriber.Session.PrefetchForFlush()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/cpu/prefetch"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -147,8 +148,9 @@ type Network interface {
 
 // Prefetcher is a Network whose sends are faster if they are announced.
 type Prefetcher interface {
-	// PrefetchConnection announces the connection of the Send after the next one. It has no effect other than timing.
-	PrefetchConnection(conn ConnID)
+	// PrefetchConnection announces the connection of the Send after the next one, and adds its memory to pending. The next Send
+	// loads pending while it encrypts. It has no effect other than timing.
+	PrefetchConnection(pending *prefetch.Queue, conn ConnID)
 }
 
 // DialPrioritizer is a Network that can tell a busy node to complete other handshakes first.

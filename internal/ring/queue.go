@@ -70,9 +70,9 @@ func (q *Queue[T]) GetStorage(index uint32, count int) (first, wrapped []T) {
 	return tail[:min(count, len(tail))], q.elements[:max(count-len(tail), 0)]
 }
 
-// Prefetch prefetches the storage of count elements from index on.
-func (q *Queue[T]) Prefetch(index uint32, count int) {
+// Prefetch adds the storage of count elements from index on to pending.
+func (q *Queue[T]) Prefetch(pending *prefetch.Queue, index uint32, count int) {
 	first, wrapped := q.GetStorage(index, count)
-	prefetch.LoadSlice(first)
-	prefetch.LoadSlice(wrapped)
+	prefetch.AddSlice(pending, first)
+	prefetch.AddSlice(pending, wrapped)
 }

@@ -8,6 +8,9 @@ import (
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
+// sealLineCount cache lines load in the time that the encryption of one datagram takes.
+const sealLineCount = 16
+
 // Send implements link.Network. It encrypts datagrams straight into the loop's arena, and each run
 // of equal sizes becomes one segmented message.
 func (e *Endpoint) Send(conn link.ConnID, datagrams [][]byte) {
@@ -43,17 +46,18 @@ func (e *Endpoint) Send(conn link.ConnID, datagrams [][]byte) {
 		}
 		datagrams = datagrams[count:]
 	}
+	l.prefetches.LoadAll()
 }
 
 // PrefetchConnection implements link.Prefetcher. The keys follow one call later, when their address is in the cache.
-func (e *Endpoint) PrefetchConnection(conn link.ConnID) {
+func (e *Endpoint) PrefetchConnection(pending *prefetch.Queue, conn link.ConnID) {
 	l := e.loop
 	if c := l.connections.find(l.prefetchedConn); c != nil {
 		c.sender.prefetchKeys()
 	}
-	l.prefetchedConn = conn
+	l.prefetchedConn, l.prefetches = conn, pending
 	if index := int(getSlotIndex(conn)); index < len(l.connections.slots) {
-		prefetch.LoadRange(uintptr(unsafe.Pointer(l.connections.slots[index])), unsafe.Offsetof(connection{}.receiver))
+		pending.AddRange(uintptr(unsafe.Pointer(l.connections.slots[index])), unsafe.Offsetof(connection{}.receiver))
 	}
 }
 
@@ -75,6 +79,7 @@ func (l *Loop) sendRun(c *connection, datagrams [][]byte) {
 	segmentSize := len(datagrams[0]) + srtpOverhead
 	start := l.reserveMessage(segmentSize * len(datagrams))
 	for _, datagram := range datagrams {
+		l.prefetches.LoadNext(sealLineCount)
 		l.arena = c.sender.appendPacket(l.arena, datagram, l.now, &l.nonce)
 	}
 	l.batch = append(l.batch, udp.Message{
