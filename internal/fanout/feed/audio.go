@@ -71,8 +71,12 @@ func (f *Feed) selectAudioChunk(frame *entry, isLow bool) []byte {
 func (f *Feed) queueAudio(now timeline.Instant, cursor *audioCursor, queueID stream.QueueID) {
 	if f.canBundleAudio(cursor) {
 		f.queueAudioBundles(now, cursor, queueID)
-		return
+	} else {
+		f.queueAudioFrames(now, cursor, queueID)
 	}
+}
+
+func (f *Feed) queueAudioFrames(now timeline.Instant, cursor *audioCursor, queueID stream.QueueID) {
 	audio := &f.buffer.audio
 	isLow := cursor.index != audio.End() && f.selectsLowAudio(now)
 	for cursor.index = audio.ClampIndex(cursor.index); cursor.index != audio.End(); cursor.index++ {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -27,5 +28,21 @@ const minProbeGain = 1.15
 func (f *Feed) ProbeUplink(now timeline.Instant) {
 	if rate := f.session.Path.GetBottleneckRate(); rate == 0 || rate > minProbeGain*f.session.Path.GetCapacity() {
 		f.session.ProbeCapacity(now)
+	}
+}
+
+// UpdatePublisher is Update for ModePublisher, whose buffer holds only frames. It keeps the code for events, pages, slides and audio
+// bundles out of the WebAssembly module.
+func (f *Feed) UpdatePublisher(now timeline.Instant) {
+	if !f.isActive {
+		return
+	}
+	f.queueAudioFrames(now, &f.teacherAudio, stream.TeacherAudioQueue)
+	if !f.isTeacherOnly {
+		f.queueAudioFrames(now, &f.stageAudio, stream.StageAudioQueue)
+	}
+	f.held = nil
+	if f.allowed != 0 {
+		f.queueVideo(now)
 	}
 }
