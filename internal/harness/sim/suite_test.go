@@ -94,7 +94,8 @@ func TestSuiteJudgesSharesOnThePoolAndOtherLimitsInEachRun(t *testing.T) {
 		limits            map[string]float64
 		expectedMissCount int
 	}{
-		"share":         {map[string]float64{"audience_delay_p99": 1}, 1},
+		// The joins dominate the bytes of so short a run, so neither case leaves that row at its default limit.
+		"share":         {map[string]float64{"audience_delay_p99": 1, "bytes_per_media_byte": 1.35}, 1},
 		"share and run": {map[string]float64{"audience_delay_p99": 1, "bytes_per_media_byte": 1}, 1 + suiteSeedCount},
 	} {
 		loaded := loadPlan(t, "testdata/two-viewers.yaml").Scenario
