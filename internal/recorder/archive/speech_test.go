@@ -77,8 +77,9 @@ func readStoredSeconds(t *testing.T, store Store) map[recording.Track][]int {
 func startPairInMemory(t *testing.T, seed uint64, isShared bool) *[2]*Archive {
 	pair, files := &[2]*Archive{}, vfs.NewMem()
 	for index := range pair {
-		pair[index] = newArchive(DirectoryStore{files, "/shared"}, nil)
-		if !isShared {
+		if isShared {
+			pair[index] = newArchive(DirectoryStore{files, "/shared"}, nil)
+		} else {
 			mesh := lossyMesh{link.Address{Node: link.NodeID(index)}, pair, rand.New(rand.NewPCG(seed, uint64(index)))}
 			pair[index] = newArchive(DirectoryStore{files, fmt.Sprint("/", index)}, mesh, link.Address{Node: link.NodeID(1 - index)})
 		}
