@@ -95,6 +95,8 @@ type ticketKey struct {
 	// signingKey signs teachers' and moderators' tickets, and the tokens that gateways issue. It is nil in a relay key.
 	signingKey   ed25519.PrivateKey
 	verifyingKey ed25519.PublicKey
+	// sessionKey authenticates session tokens. It is nil in a relay key.
+	sessionKey []byte
 	// encoded is the key as NewTicketSealer got it, and relayKey its form without signingKey.
 	encoded, relayKey []byte
 	verified          *signatureCache
@@ -129,11 +131,12 @@ func NewTicketSealer(keys ...[]byte) (*TicketSealer, error) {
 func deriveTicketKey(key []byte) (ticketKey, error) {
 	derived := ticketKey{encoded: key, relayKey: key, verified: new(signatureCache)}
 	if len(key) == TicketKeySize {
-		expanded, err := hkdf.Key(sha256.New, key, nil, "classroom ticket", symmetricKeySize+ed25519.SeedSize)
+		expanded, err := hkdf.Key(sha256.New, key, nil, "classroom ticket", symmetricKeySize+ed25519.SeedSize+sha256.Size)
 		if err != nil {
 			return ticketKey{}, err
 		}
-		derived.signingKey = ed25519.NewKeyFromSeed(expanded[symmetricKeySize:])
+		derived.signingKey = ed25519.NewKeyFromSeed(expanded[symmetricKeySize:][:ed25519.SeedSize])
+		derived.sessionKey = expanded[symmetricKeySize+ed25519.SeedSize:]
 		derived.relayKey = slices.Concat(expanded[:symmetricKeySize], []byte(derived.signingKey.Public().(ed25519.PublicKey)))
 	} else if len(key) != relayKeySize {
 		return ticketKey{}, fmt.Errorf("ticket key has %d bytes, expected %d", len(key), TicketKeySize)

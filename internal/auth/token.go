@@ -4,6 +4,7 @@ package auth
 
 import (
 	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -116,19 +117,22 @@ func (c *Claims) validate() error {
 // AllowsCourse is false if c names a course other than course.
 func (c *Claims) AllowsCourse(course string) bool { return c.Course == "" || c.Course == course }
 
+var plainTokenHeader = encodeTokenHeader(`{"alg":"EdDSA","typ":"JWT"}`)
+
 // SignToken returns claims as a JWT signed with EdDSA.
 func SignToken(key ed25519.PrivateKey, claims Claims) (string, error) {
-	return signToken(key, "", claims)
+	return signToken(jwt.SigningMethodEdDSA, key, plainTokenHeader, claims)
 }
 
-func signToken(key ed25519.PrivateKey, keyID string, claims Claims) (string, error) {
+// signToken takes the header in its encoded form, which is the same for all tokens of one kind.
+func signToken(method jwt.SigningMethod, key any, header string, claims Claims) (string, error) {
 	if err := claims.validate(); err != nil {
 		return "", err
 	}
 	if claims.Expiry.IsZero() {
 		return "", errors.New(`claim "exp" is required`)
 	}
-	token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwtClaims{
+	payload, err := json.Marshal(jwtClaims{
 		RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(claims.Expiry)},
 		User:             subject(claims.User),
 		Class:            claims.Class,
@@ -137,10 +141,20 @@ func signToken(key ed25519.PrivateKey, keyID string, claims Claims) (string, err
 		Name:             TruncateName(claims.Name),
 		SessionClass:     claims.SessionClass,
 	})
-	if keyID != "" {
-		token.Header["kid"] = keyID
+	if err != nil {
+		return "", err
 	}
-	return token.SignedString(key)
+	signed := header + base64.RawURLEncoding.EncodeToString(payload)
+	signature, err := method.Sign(signed, key)
+	if err != nil {
+		return "", err
+	}
+	return signed + "." + base64.RawURLEncoding.EncodeToString(signature), nil
+}
+
+// encodeTokenHeader returns the start of a token with the given JSON header, up to and including its first dot.
+func encodeTokenHeader(header string) string {
+	return base64.RawURLEncoding.EncodeToString([]byte(header)) + "."
 }
 
 // TruncateName shortens name to at most class.MaxNameSize bytes, at a rune boundary.

@@ -6,6 +6,7 @@ import (
 	"crypto"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -86,6 +87,9 @@ func (v *TokenVerifier) LacksKeySet() bool {
 // Verify checks the algorithm, signature, expiry and claims of token and, unless the cluster has signed it, its
 // audience and issuer.
 func (v *TokenVerifier) Verify(ctx context.Context, token string, now time.Time) (Claims, error) {
+	if v.Tickets != nil && strings.HasPrefix(token, sessionTokenHeader) {
+		return parseToken(token, now, v.Tickets.getSessionKeys, jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}))
+	}
 	claims, err := parseToken(token, now, func(parsed *jwt.Token) (any, error) {
 		if parsed.Header["kid"] == gatewayKeyID && v.Tickets != nil {
 			return v.Tickets.getTokenKeys(parsed)
@@ -113,10 +117,13 @@ func isKeyMismatch(err error) bool {
 	return errors.Is(err, jwt.ErrTokenSignatureInvalid) || errors.Is(err, jwt.ErrTokenUnverifiable)
 }
 
+// parseToken applies options after its defaults.
 func parseToken(token string, now time.Time, getKey jwt.Keyfunc, options ...jwt.ParserOption) (Claims, error) {
 	var parsed jwtClaims
-	options = append(options, jwt.WithValidMethods(signingMethods), jwt.WithExpirationRequired(),
-		jwt.WithLeeway(clockSkewTolerance), jwt.WithTimeFunc(func() time.Time { return now }))
+	options = append([]jwt.ParserOption{
+		jwt.WithValidMethods(signingMethods), jwt.WithExpirationRequired(), jwt.WithLeeway(clockSkewTolerance),
+		jwt.WithTimeFunc(func() time.Time { return now }),
+	}, options...)
 	if _, err := jwt.ParseWithClaims(token, &parsed, getKey, options...); err != nil {
 		return Claims{}, err
 	}

@@ -91,6 +91,43 @@ func TestGatewayTokensCannotHaveRoleAdmin(t *testing.T) {
 	}
 }
 
+func TestHMACAuthenticatesOnlySessionTokensOfAWholeTicketKey(t *testing.T) {
+	sealer := newSealer(1)
+	key := &(*sealer.keys.Load())[0]
+	relaySealer := requireValue(NewTicketSealer(key.relayKey))
+	session := Claims{Class: "physics", Role: RoleStudent, User: "u1", Name: "Zuhra", Expiry: testTime.Add(time.Hour), SessionClass: 7}
+	joining, expired := session, session
+	joining.SessionClass, expired.Expiry = 0, testTime.Add(-time.Hour)
+	signHMAC := func(key []byte, header string, claims Claims) string {
+		return requireValue(signToken(jwt.SigningMethodHS256, key, header, claims))
+	}
+	issued := requireValue(sealer.SignToken(session))
+	for name, test := range map[string]struct {
+		token   string
+		sealer  *TicketSealer
+		isValid bool
+	}{
+		"issued":            {issued, sealer, true},
+		"signed with EdDSA": {requireValue(signToken(jwt.SigningMethodEdDSA, key.signingKey, gatewayTokenHeader, session)), sealer, true},
+		"another cluster":   {issued, newSealer(2), false},
+		"expired":           {requireValue(sealer.SignToken(expired)), sealer, false},
+		"no session":        {signHMAC(key.sessionKey, sessionTokenHeader, joining), sealer, false},
+		"a relay's key":     {signHMAC(key.passwordKey, sessionTokenHeader, session), sealer, false},
+		"an empty key":      {signHMAC([]byte{}, sessionTokenHeader, session), relaySealer, false},
+		"a public key": {
+			signHMAC(key.verifyingKey, encodeTokenHeader(`{"alg":"HS256","kid":"`+gatewayKeyID+`"}`), session), sealer, false,
+		},
+	} {
+		claims, err := (&TokenVerifier{Tickets: test.sealer}).Verify(t.Context(), test.token, testTime)
+		if (err == nil) != test.isValid || test.isValid && claims != session {
+			t.Errorf("%s: claims = %+v and error = %v, expected validity %v", name, claims, err, test.isValid)
+		}
+	}
+	if !strings.HasPrefix(issued, sessionTokenHeader) {
+		t.Errorf("the session token %s lacks the header %s", issued, sessionTokenHeader)
+	}
+}
+
 func TestTicketsOfAnyListedKeyOpenWithTheirOwnPassword(t *testing.T) {
 	first, second := bytes.Repeat([]byte{1}, TicketKeySize), bytes.Repeat([]byte{2}, TicketKeySize)
 	sealer := newSealer(1)

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"strings"
 )
 
@@ -18,10 +17,20 @@ type FingerprintPrefix [16]byte
 // GetPrefix returns the part of f that a ticket holds.
 func (f Fingerprint) GetPrefix() FingerprintPrefix { return FingerprintPrefix(f[:]) }
 
-func (f Fingerprint) String() string { return strings.ReplaceAll(fmt.Sprintf("% X", f[:]), " ", ":") }
+func (f Fingerprint) String() string { return string(f.encodeText()) }
 
 // MarshalText implements encoding.TextMarshaler.
-func (f Fingerprint) MarshalText() ([]byte, error) { return []byte(f.String()), nil }
+func (f Fingerprint) MarshalText() ([]byte, error) { return f.encodeText(), nil }
+
+// encodeText avoids package fmt, because every join's reply has a dozen fingerprints.
+func (f Fingerprint) encodeText() []byte {
+	const digits = "0123456789ABCDEF"
+	text := make([]byte, 0, 3*len(f))
+	for _, value := range f {
+		text = append(text, digits[value>>4], digits[value&0xf], ':')
+	}
+	return text[:len(text)-1]
+}
 
 // UnmarshalText accepts either letter case, with or without colons and SDP's "sha-256 " prefix.
 func (f *Fingerprint) UnmarshalText(text []byte) error {

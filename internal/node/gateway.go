@@ -143,6 +143,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	})
 	p.startTask(ctx, directory.run)
 	p.startTask(ctx, func(ctx context.Context) error { return p.storeUsage(ctx, directory, server.AddLiveUsage) })
+	p.startTask(ctx, adjustGCPercent)
 	p.startTask(ctx, func(ctx context.Context) error {
 		return p.sendSessionClock(ctx, func() time.Duration { return server.Joins.SessionClock.Merge(0) })
 	})

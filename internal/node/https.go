@@ -27,6 +27,7 @@ func (p *process) getHTTPSConfig() *tls.Config {
 			}
 			return &p.secrets.Certificate, nil
 		},
+		GetConfigForClient: refuseAbandonedHandshake,
 	}
 }
 

@@ -50,12 +50,15 @@ type layout struct {
 	endpoints   map[link.NodeID]api.Endpoint
 	regions     []string
 	turnServers []turnServer
+	// publicURLs is the result of ListPublicURLs.
+	publicURLs []string
 }
 
 // SetCluster replaces the cluster file. Relays that stay in it keep their reported load.
 func (f *Fleet) SetCluster(cluster *config.Cluster) {
 	next := &layout{cluster: cluster, topology: cluster.GetTopology(), endpoints: make(map[link.NodeID]api.Endpoint)}
 	next.turnServers = listTURNServers(cluster)
+	next.publicURLs = listPublicURLs(cluster, f.Self)
 	domains := next.topology.GetDomains()
 	for _, node := range cluster.Nodes {
 		if node.MediaAddress.IsValid() {
@@ -176,10 +179,12 @@ func (f *Fleet) CountLiveRelays() int {
 }
 
 // ListPublicURLs starts with the gateways of this region, which assign the same relays as this one.
-func (f *Fleet) ListPublicURLs() []string {
+func (f *Fleet) ListPublicURLs() []string { return slices.Clone(f.layout.Load().publicURLs) }
+
+func listPublicURLs(cluster *config.Cluster, self *config.Node) []string {
 	var local, remote []string
-	for _, node := range f.GetCluster().Nodes {
-		if node.PublicURL != "" && node.Region == f.Self.Region {
+	for _, node := range cluster.Nodes {
+		if node.PublicURL != "" && node.Region == self.Region {
 			local = append(local, node.PublicURL)
 		} else if node.PublicURL != "" {
 			remote = append(remote, node.PublicURL)
