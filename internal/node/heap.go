@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// minHeapGrowth is the least that a relay allocates between two collections. A collection has a fixed cost, and the runtime
-	// releases the memory above a small heap, whose huge pages the kernel then clears again (journal/decisions/relay-density.md).
+	// minHeapGrowth is the least that any node but a floor node allocates between two collections. A collection has a fixed cost,
+	// and the runtime releases the memory above a small heap, whose huge pages the kernel then clears again
+	// (journal/decisions/relay-density.md).
 	minHeapGrowth = 48 << 20
 	// minScaledHeapSize bounds the GC percentage, by which the runtime also scales its own minimum heap of 4 MB.
 	minScaledHeapSize = 8 << 20

@@ -89,6 +89,7 @@ func (p *process) startRecorder(ctx context.Context) (role, error) {
 	})
 	p.startTask(ctx, server.Run)
 	p.startTask(ctx, recordings.Run)
+	p.startTask(ctx, adjustGCPercent)
 	return role{
 		isReady: func() bool { return true },
 		inspect: r.fillReport,

@@ -49,8 +49,9 @@ const (
 )
 
 // encodeSegment encodes the version, the number of items, and each item after its predecessor, which is nil for the first.
-func encodeSegment[T any](items []T, appendItem func(dst []byte, item, previous *T) []byte) []byte {
-	data := codec.AppendUint([]byte{Version}, len(items))
+// The result is allocated once if it fits in expectedSize.
+func encodeSegment[T any](items []T, expectedSize int, appendItem func(dst []byte, item, previous *T) []byte) []byte {
+	data := codec.AppendUint(append(make([]byte, 0, expectedSize), Version), len(items))
 	var previous *T
 	for index := range items {
 		data, previous = appendItem(data, &items[index], previous), &items[index]
@@ -96,7 +97,13 @@ func CompareFrames(a, b wire.Frame) int {
 
 // EncodeFrames encodes frames that are sorted by CompareFrames. It omits PauseLength and LacksRedundancy, which only live playout needs.
 func EncodeFrames(frames []wire.Frame) []byte {
-	return encodeSegment(frames, func(dst []byte, frame, previous *wire.Frame) []byte {
+	// The headers are of the usual size. Only a change of the stream takes more.
+	const firstHeaderSize, headerSize = 32, 16
+	size := firstHeaderSize
+	for index := range frames {
+		size += headerSize + len(frames[index].Payload)
+	}
+	return encodeSegment(frames, size, func(dst []byte, frame, previous *wire.Frame) []byte {
 		isNewStream := previous == nil || previous.Stream != frame.Stream
 		dst = append(dst, getFlag(isNewStream, newStreamFlag)|getFlag(frame.Silent, silentFlag)|getFlag(frame.IsScreen, screenFlag)|
 			getFlag(frame.Discardable, discardableFlag)|getFlag(frame.IsPartial, partialFlag))
@@ -137,7 +144,7 @@ func DecodeFrames(data []byte) ([]wire.Frame, error) {
 
 // EncodeEntries encodes a segment of TrackEvents. Events and checkpoints have the encoding of floor control's disk format.
 func EncodeEntries(entries []Entry) []byte {
-	return encodeSegment(entries, func(dst []byte, entry, _ *Entry) []byte {
+	return encodeSegment(entries, 0, func(dst []byte, entry, _ *Entry) []byte {
 		var event []byte
 		if entry.Event != nil {
 			event = class.AppendEvent(nil, entry.Event)
@@ -169,7 +176,7 @@ func DecodeEntries(data []byte) ([]Entry, error) {
 
 // EncodeIntervals encodes a segment of TrackCoverage.
 func EncodeIntervals(intervals []Interval) []byte {
-	return encodeSegment(intervals, func(dst []byte, interval, _ *Interval) []byte {
+	return encodeSegment(intervals, 0, func(dst []byte, interval, _ *Interval) []byte {
 		return codec.AppendUint(codec.AppendUint(dst, interval.Start), interval.End-interval.Start)
 	})
 }

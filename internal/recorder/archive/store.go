@@ -1,10 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
 	"io/fs"
 	"path"
 	"path/filepath"
@@ -111,8 +111,12 @@ func (s DirectoryStore) ReadObject(_ context.Context, objectPath string) (record
 	if err != nil {
 		return recording.Object{Path: objectPath}, err
 	}
-	data, err := io.ReadAll(file)
-	return recording.Object{Path: objectPath, Data: data}, errors.Join(err, file.Close())
+	var data bytes.Buffer
+	if info, err := file.Stat(); err == nil {
+		data.Grow(int(info.Size()) + bytes.MinRead)
+	}
+	_, err = data.ReadFrom(file)
+	return recording.Object{Path: objectPath, Data: data.Bytes()}, errors.Join(err, file.Close())
 }
 
 // ListDirectory implements Store.
