@@ -29,7 +29,7 @@ SYSTEM_TEST_COUNT = $(shell echo $$(($$(nproc) / 4 + 1)))
 # These packages run both ways, because -short skips some of their tests.
 SHORTENED_PACKAGES := ./internal/floor/replica ./internal/harness/lecture
 
-.PHONY: build install dist dist-files run test test-unit test-race test-system test-simulations test-swarm test-browser test-faults test-memory test-realtime test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-traces bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-race test-system test-simulations test-swarm test-browser test-faults test-memory test-realtime test-alerts check-promises bench bench-dense bench-clean bench-class bench-joins bench-surges bench-floor bench-traces bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -120,6 +120,19 @@ bench-dense: build
 # The same on clean links without a fault. Pass flags as in `make bench-clean ARGS=--no-gro`.
 bench-clean: build
 	bin/classroom-bench capacity scenarios/bench-clean.yaml $(ARGS)
+
+# T17 (d): the CPU time of a further class, by role. It needs 12 CPUs. BENCH can name the classroom-bench of an earlier release.
+BENCH = bin/classroom-bench
+bench-class: build
+	for count in 10 30; do $(BENCH) run scenarios/small-classes-$$count.yaml --generators 4 $(ARGS); done | awk '\
+		/^PROCESS/ { sign = runCount++ ? 1 : -1 } /^(PASSED|FAILED|INCONCLUSIVE|VOID)/ { print; hasFailed += !/^PASSED/ } \
+		/^(core|floor|gateway|recorder|relay)-[0-9]+ +[0-9.]+ +[0-9.]+ +[0-9]+ MB/ { sub(/-.*/, "", $$1); seconds[$$1] += sign * $$2 } \
+		END { if (runCount != 2) exit 1; for (role in seconds) { cost = 1000 * seconds[role] / 36 / 20; total += cost; \
+			printf "%s %.1f, ", role, cost } printf "in all %.1f millicores for a further class\n", total; exit hasFailed }'
+
+# A gateway's CPU time and delay for join requests over HTTPS. It needs 8 CPUs.
+bench-joins: web-build
+	go test -run '^$$' -bench JoinRequests -benchtime 1x ./test/system $(ARGS)
 
 # T22: a class of 250,000 in floor control. It needs 24 CPUs, or `ARGS=--runs=storms,failover,overload`.
 bench-floor: build
