@@ -50,15 +50,14 @@ type layout struct {
 	endpoints   map[link.NodeID]api.Endpoint
 	regions     []string
 	turnServers []turnServer
-	// publicURLs is the result of ListPublicURLs.
-	publicURLs []string
+	// publicNodes holds the nodes that have a PublicURL, so that a join searches no others.
+	publicNodes []config.Node
 }
 
 // SetCluster replaces the cluster file. Relays that stay in it keep their reported load.
 func (f *Fleet) SetCluster(cluster *config.Cluster) {
 	next := &layout{cluster: cluster, topology: cluster.GetTopology(), endpoints: make(map[link.NodeID]api.Endpoint)}
 	next.turnServers = listTURNServers(cluster)
-	next.publicURLs = listPublicURLs(cluster, f.Self)
 	domains := next.topology.GetDomains()
 	for _, node := range cluster.Nodes {
 		if node.MediaAddress.IsValid() {
@@ -68,6 +67,9 @@ func (f *Fleet) SetCluster(cluster *config.Cluster) {
 				SecondAddress: node.SecondMediaAddress,
 				Fingerprint:   node.Fingerprint,
 			}
+		}
+		if node.PublicURL != "" {
+			next.publicNodes = append(next.publicNodes, node)
 		}
 		if !slices.Contains(next.regions, node.Region) {
 			next.regions = append(next.regions, node.Region)
@@ -179,14 +181,12 @@ func (f *Fleet) CountLiveRelays() int {
 }
 
 // ListPublicURLs starts with the gateways of this region, which assign the same relays as this one.
-func (f *Fleet) ListPublicURLs() []string { return slices.Clone(f.layout.Load().publicURLs) }
-
-func listPublicURLs(cluster *config.Cluster, self *config.Node) []string {
+func (f *Fleet) ListPublicURLs() []string {
 	var local, remote []string
-	for _, node := range cluster.Nodes {
-		if node.PublicURL != "" && node.Region == self.Region {
+	for _, node := range f.layout.Load().publicNodes {
+		if node.Region == f.Self.Region {
 			local = append(local, node.PublicURL)
-		} else if node.PublicURL != "" {
+		} else {
 			remote = append(remote, node.PublicURL)
 		}
 	}
