@@ -11,9 +11,10 @@ import (
 )
 
 func TestIncidentGetsTheNearestCauseOnItsPath(t *testing.T) {
-	stallAt := func(seconds ...time.Duration) (stalls []Stall) {
+	stallAt := func(seconds ...int) (stalls []Stall) {
 		for _, second := range seconds {
-			stalls = append(stalls, Stall{Start: second * time.Second, End: second*time.Second + 200*time.Millisecond})
+			start := time.Duration(second) * time.Second
+			stalls = append(stalls, Stall{Start: start, End: start + 200*time.Millisecond})
 		}
 		return stalls
 	}
@@ -26,7 +27,8 @@ func TestIncidentGetsTheNearestCauseOnItsPath(t *testing.T) {
 			{Index: 3, Stalls: stallAt(50), UpstreamClasses: []string{"algebra"}},
 		},
 	}
-	for second, expected := range map[int]string{10: "students' machine", 20: "their node's", 30: "a core's", 41: "a fault", 50: "nothing"} {
+	causes := map[int]string{10: "students' machine", 20: "their node's", 30: "a core's", 41: "a fault", 50: "nothing"}
+	for second, expected := range causes {
 		incident := actor.Incident{IncidentKey: actor.IncidentKey{Node: 7, Class: "physics", Machine: 2, Second: second}}
 		if cause := p.findCause(&incident); !strings.Contains(cause, expected) {
 			t.Errorf("the incident in second %d coincides with %q, expected %q", second, cause, expected)
