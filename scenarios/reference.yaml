@@ -37,6 +37,7 @@ link_variation: {interval: 20s..100s, end: 30s}
 bottlenecks:
   - {name: school, links: [audio-only], at: 10s, duration: 20s, cap_per_student: 250000, up_cap_per_student: 50000, queue: 100ms}
   - {name: egress, node: relay-1, at: 10s, cap: 1000000000, queue: 20ms, policer: true}
+  # With includes_nodes: true, which only the simulator supports, a node's cap also covers its media to other nodes.
 clocks: {max_offset: 10s, max_drift_ppm: 100}
 
 classes:

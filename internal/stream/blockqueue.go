@@ -210,6 +210,15 @@ func (s *Session) CancelBlocks(tracks wire.VideoSet, includeSent bool) {
 	}
 }
 
+// CancelBlocksWithin drops the blocks that have only frames of tracks, which end with that.
+func (s *Session) CancelBlocksWithin(tracks wire.VideoSet) {
+	for index := s.blocks.Start(); tracks != 0 && index != s.blocks.End(); index++ {
+		if sent := s.blocks.At(index); sent.block != nil && sent.block.content.Tracks&^tracks == 0 {
+			sent.block = nil
+		}
+	}
+}
+
 // TakeLostVideo returns the tracks that lost a reference frame since the last call.
 func (s *Session) TakeLostVideo() wire.VideoSet {
 	lost := s.lostVideo

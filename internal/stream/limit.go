@@ -1,10 +1,13 @@
 package stream
 
-const (
-	// parityPerSource is the long-term limit of parity shards for each source shard. 40% loss needs 1.1.
-	parityPerSource = 1.5
-	// parityBurst covers the repairs during an outage of a few seconds.
-	parityBurst = 512
+// parityAllowance bounds a link's parity shards: perSource for each source shard in the long term, after a burst.
+type parityAllowance struct{ perSource, burst float32 }
+
+var (
+	// A person's link with 40% loss needs 1.1 for each source shard. The burst covers an outage of a few seconds.
+	personParity = parityAllowance{perSource: 1.5, burst: 512}
+	// A link between nodes is not paced, so only this keeps its repairs from multiplying the load on a full interface.
+	nodeParity = parityAllowance{perSource: 0.5, burst: 64}
 )
 
 // parityLimit keeps a peer that reports everything missing from multiplying its stream. Deadlines alone
@@ -14,14 +17,21 @@ type parityLimit struct {
 }
 
 // admitShard accounts for a shard and reports whether it may be sent. A source shard always may.
-func (l *parityLimit) admitShard(isParity bool) bool {
+func (l *parityLimit) admitShard(isParity bool, allowance parityAllowance) bool {
 	switch {
 	case !isParity:
-		l.debt = max(l.debt-parityPerSource, 0)
-	case l.debt >= parityBurst:
+		l.debt = max(l.debt-allowance.perSource, 0)
+	case l.debt >= allowance.burst:
 		return false
 	default:
 		l.debt++
 	}
 	return true
+}
+
+func (s *Session) getParityAllowance() parityAllowance {
+	if s.Policy.IsProvisioned {
+		return nodeParity
+	}
+	return personParity
 }

@@ -82,7 +82,7 @@ func (c *scheduler) selectBlock(number uint32, shardCount int, allowance time.Du
 			return false
 		}
 		isParity := int(sent.sentCount) >= encoder.GetSourceCount()
-		if !s.Policy.IsProvisioned && !s.Policy.IsPublisher && !s.parityLimit.admitShard(isParity) {
+		if !s.Policy.IsPublisher && !s.parityLimit.admitShard(isParity, s.getParityAllowance()) {
 			s.host.Stats.RefusedRepairs++
 			return true
 		}

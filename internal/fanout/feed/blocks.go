@@ -47,6 +47,11 @@ func (f *Feed) newBlockBuilder(now timeline.Instant) blockBuilder {
 
 // classifyFrame returns the index of the open block that frame joins if blocks are separate, and its priority.
 func (f *Feed) classifyFrame(frame *entry) (group int, priority stream.Priority) {
+	if f.mode == ModeNode && frame.track&wire.UpperLayers != 0 {
+		// Each upper layer has its own blocks, so that it can be cancelled.
+		priority = prioritySpareReference + stream.Priority(frame.track>>2)
+		return int(priority), priority
+	}
 	if f.mode != ModePublisher {
 		priority = f.getViewerPriority(frame)
 		return int(priority), priority

@@ -29,14 +29,15 @@ func newSharedQueues(plan *scenario.Plan) []sharedQueues {
 	return queues
 }
 
-// GetEgress returns the cap on what the node id sends to clients, or nil. The driver applies it with a netem.Route.
-func (p *Population) GetEgress(id link.NodeID) *netem.Bottleneck {
+// GetEgress returns the cap on what the node id sends to clients, or nil, and whether it covers other nodes too. The driver applies it
+// with a netem.Route.
+func (p *Population) GetEgress(id link.NodeID) (egress *netem.Bottleneck, includesNodes bool) {
 	for index := range p.plan.Scenario.Bottlenecks {
 		if p.plan.HasNode(id) && p.plan.Scenario.Bottlenecks[index].Node == p.plan.Nodes[id-1].Name {
-			return p.queues[index].down
+			return p.queues[index].down, p.plan.Scenario.Bottlenecks[index].IncludesNodes
 		}
 	}
-	return nil
+	return nil, false
 }
 
 // applyBottlenecks puts the actor's link behind its shared line, and tells the recorder when T27 applies.

@@ -17,7 +17,9 @@ func (g *generator) prepareBottlenecks(population *actor.Population) error {
 	}
 	g.egresses = map[netip.AddrPort]*netem.Bottleneck{}
 	for _, node := range g.cluster.Nodes {
-		if egress := population.GetEgress(node.ID); egress != nil {
+		if egress, includesNodes := population.GetEgress(node.ID); includesNodes {
+			return fmt.Errorf("the bottleneck of %s has includes_nodes, which only the simulator supports", node.Name)
+		} else if egress != nil {
 			g.egresses[node.GetPublicMediaAddress()] = egress
 		}
 	}

@@ -28,6 +28,8 @@ type Bottleneck struct {
 	// Exactly one of Links and Node is set.
 	Links []string `yaml:"links"`
 	Node  string   `yaml:"node"`
+	// IncludesNodes makes the cap of Node cover its media to other nodes too.
+	IncludesNodes bool `yaml:"includes_nodes"`
 	// The cap applies from At, for Duration or, if that is 0, until the end.
 	At       time.Duration `yaml:"at"`
 	Duration time.Duration `yaml:"duration"`
@@ -118,6 +120,9 @@ func (v *validator) validateBottleneck(path string, b *Bottleneck, nodeNames []s
 	}
 	if b.Node != "" && b.UpCapPerStudent != 0 {
 		v.reject(path+".up_cap_per_student", "it applies only to a bottleneck with links")
+	}
+	if b.Node == "" && b.IncludesNodes {
+		v.reject(path+".includes_nodes", "it applies only to a bottleneck with a node")
 	}
 	requireOptional(v, path+".node", b.Node, nodeNames...)
 	for _, name := range b.Links {

@@ -82,7 +82,7 @@ func (e *Estimator) takeMarks(elapsed time.Duration) (markRate float64, delivere
 
 // fillsOwnLink reports whether deliveredRate is so much of the slowest link that the path's own estimate controls that link.
 func (e *Estimator) fillsOwnLink(deliveredRate Rate) bool {
-	return deliveredRate >= maxOwnShare*e.dispersion.limitRate(maxCapacity)
+	return !e.isProvisioned && deliveredRate >= maxOwnShare*e.dispersion.limitRate(maxCapacity)
 }
 
 // trend says how a period has affected a member's group, and so how its marks change its baseline.

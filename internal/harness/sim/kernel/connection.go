@@ -230,7 +230,10 @@ func (e *endpoint) transmitPacket(payloadSize int) netem.Delivery {
 		return netem.Delivery{}
 	}
 	if e.route.path != nil {
-		return netem.Route{Egress: from.egress, Path: e.route.path}.Send(k.now, payloadSize)
+		if from == to {
+			return e.route.path.Send(k.now, payloadSize)
+		}
+		return netem.Route{Egress: from.nodeEgress, Path: e.route.path}.Send(k.now, payloadSize)
 	}
 	delivery := netem.Delivery{Count: 1, Arrivals: [2]time.Duration{k.now}}
 	if accessLink := e.host.process.accessLink; accessLink != nil {

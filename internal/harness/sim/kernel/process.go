@@ -23,10 +23,10 @@ type Process struct {
 	node link.NodeID
 	// accessLink is nil for a node, and for a client without impairment.
 	accessLink *netem.Link
-	// egress, if set, caps what a node sends to clients.
-	egress   *netem.Bottleneck
-	identity link.Identity
-	hosts    []*Host
+	// egress, if set, caps what a node sends to clients, and nodeEgress what it sends to other nodes.
+	egress, nodeEgress *netem.Bottleneck
+	identity           link.Identity
+	hosts              []*Host
 
 	// outboundLoss and inboundLoss are shares of a node's traffic with every client.
 	// regionCuts drops all of it for the clients of a region.
@@ -64,8 +64,13 @@ func (k *Kernel) AddClient(region int, clock Clock, accessLink *netem.Link, iden
 // GetNode returns the process of a node, or nil.
 func (k *Kernel) GetNode(id link.NodeID) *Process { return k.nodes[id] }
 
-// SetEgress caps what a node sends to clients. nil means no cap.
-func (p *Process) SetEgress(egress *netem.Bottleneck) { p.egress = egress }
+// SetEgress caps what a node sends to clients, and with includesNodes also its datagrams to other nodes. nil means no cap.
+func (p *Process) SetEgress(egress *netem.Bottleneck, includesNodes bool) {
+	p.egress, p.nodeEgress = egress, nil
+	if includesNodes {
+		p.nodeEgress = egress
+	}
+}
 
 // IsRunning reports whether the process has a host, paused or not.
 func (p *Process) IsRunning() bool { return len(p.hosts) > 0 }
