@@ -18,6 +18,7 @@ Decisions:
 - [Control mesh](decisions/mesh.md)
 - [Slow is not dead](decisions/slow-is-not-dead.md)
 - [Parents are ranked by what they deliver](decisions/impaired-parents.md)
+- [A full interface between nodes](decisions/full-links-between-nodes.md)
 - [The search for the teacher goes through the hubs](decisions/search-through-hubs.md)
 - [A carrier's outage](decisions/carrier-outage.md)
 - [The control plane at 1,000 nodes](decisions/control-plane-scale.md)

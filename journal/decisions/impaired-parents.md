@@ -28,6 +28,8 @@ An earlier prototype withheld the heartbeats instead. That made the parent look 
 and the search stopped with each flicker. The longest freeze rose from 11.6 to 18.4 s. Late time now accumulates, and drains four times as slowly. A dial for this search was also closed
 20 ms later as a surplus one.
 
+A sender whose own interface is full [bounds all of its links](full-links-between-nodes.md) instead.
+
 ## Results
 
 Simulated. The first column has the same code with these rules switched off.
