@@ -16,7 +16,6 @@ var nodeVideoSteps = [...]wire.VideoSet{
 	wire.AllVideo, wire.GetVideoSet(2, true), wire.GetVideoSet(1, true), wire.GetVideoSet(1, false),
 }
 
-
 // chooseNodeVideo is chooseVideo for ModeNode. The smallest step always stays, because the pacing drops what does not fit.
 func (f *Feed) chooseNodeVideo() congestion.Choice {
 	if !f.session.Path.IsShared() {
