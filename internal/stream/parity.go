@@ -104,8 +104,13 @@ func (c *scheduler) evaluateShard(number uint32) shardCandidate {
 	case c.isLikelyIncomplete(sent):
 		candidate.value *= likelyShardValue
 	default:
-		gain := c.getSurplusGain(sent)
-		if gain*c.getFrameCount(&sent.block.content) < minSurplusGain {
+		frameCount := c.getFrameCount(&sent.block.content)
+		gain := c.getSurplusOdds(sent)
+		if gain*frameCount >= minSurplusGain {
+			// The discount takes an exponential, and most blocks are not worth a shard even without it.
+			gain *= c.getRoundDiscount(sent)
+		}
+		if gain*frameCount < minSurplusGain {
 			return shardCandidate{}
 		}
 		candidate.value *= min(gain, maxSurplusValue)
@@ -139,19 +144,21 @@ func (c *scheduler) getFrameCount(content *BlockContent) float64 {
 	}
 }
 
-// getSurplusGain returns the probability that one more shard saves a block that has enough in flight, divided by the
-// probability that the shard is wasted, and discounted for the rounds of feedback that still fit.
-func (c *scheduler) getSurplusGain(sent *sentBlock) float64 {
-	var odds float64
+// getSurplusOdds returns the probability that one more shard saves a block that has enough in flight, divided by the
+// probability that the shard is wasted.
+func (c *scheduler) getSurplusOdds(sent *sentBlock) float64 {
 	if c.rule.correlationTime > 0 {
-		odds = c.getCopyOdds(sent)
-	} else {
-		odds = getShardOdds(int(sent.missingCount), int(sent.inFlightCount), max(c.lossRate, minLossRate))
+		return c.getCopyOdds(sent)
 	}
-	if slack := sent.deadline.Sub(c.now) - c.oneWay; slack > 0 && odds > 0 {
-		odds *= math.Exp(-roundDiscount * float64(slack) / float64(c.round))
+	return getShardOdds(int(sent.missingCount), int(sent.inFlightCount), max(c.lossRate, minLossRate))
+}
+
+// getRoundDiscount returns the factor, at most 1, by which the rounds of feedback that still fit lower a surplus shard's gain.
+func (c *scheduler) getRoundDiscount(sent *sentBlock) float64 {
+	if slack := sent.deadline.Sub(c.now) - c.oneWay; slack > 0 {
+		return math.Exp(-roundDiscount * float64(slack) / float64(c.round))
 	}
-	return odds
+	return 1
 }
 
 // getShardOdds is for independent loss: a shard saves its block if it arrives, with missingCount-1 of those in flight.
