@@ -21,6 +21,9 @@ const (
 	// Packets that are closer than minBurstGap nearly always share a burst, so a few of them show that there is none.
 	minAdjacentCorrelation = 0.3
 	priorAdjacentCount     = 3
+	// Independent loss beside the bursts dilutes both correlations, so that the bursts look shorter or absent. An adjacent correlation of
+	// minMixedCorrelation, which is twice its noise, still shows them. They are then taken to last at least minMixedBurstDuration.
+	minMixedCorrelation, minMixedBurstDuration = 0.08, 60 * time.Millisecond
 )
 
 // burstMeter measures how much more likely a packet is to be lost if one was lost a short time before.
@@ -94,4 +97,12 @@ func (e *Estimator) GetBurstDuration() time.Duration {
 	default:
 		return e.bursts.duration
 	}
+}
+
+// GetCautiousBurstDuration is GetBurstDuration for a sender that has no time to repair a burst that it has not expected.
+func (e *Estimator) GetCautiousBurstDuration() time.Duration {
+	if e.Loss.IsLossy() && (e.bursts.adjacentCount == 0 || e.bursts.adjacentCorrelation > minMixedCorrelation) {
+		return max(e.GetBurstDuration(), minMixedBurstDuration)
+	}
+	return e.GetBurstDuration()
 }
