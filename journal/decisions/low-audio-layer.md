@@ -100,3 +100,17 @@ The rows are from 60 seeds of `narrow-stage.yaml`, for speakers at 450 kbit/s wi
 
 The price is that listeners and the recording get the low layer of such a speaker, or of such a teacher. Sending only the copies in the low layer would give a recording a mixture that sounds no better (0.975 against 0.974).
 The change also ends the drift of K142's reproduction, which now has a voice without the layer.
+
+## The teacher's frames at 450 kbit/s
+
+I took the keyframes on stage for the cause of the missed row. But T2 counts only while the link carries the layer, which at 450 kbit/s and 25% loss ends with the third voice. So over 95% of the counted frames are from a
+viewer's first ten seconds. In the first second with a picture, 29% were missed, and later about 5%. A joiner was sent the cached frames, up to 14 shards, which were still in transit at the next keyframe.
+
+| 80 seeds of `narrow-stage.yaml` | Frames on bad links, % (90) | Frozen on fair links, % (2) | Bytes on fair links |
+|---|---|---|---|
+| Before | 86.6 | 2.25 | 1.82 |
+| Every narrow link waits for the next keyframe | 88.4 | 1.84 | 1.74 |
+| **It waits if it carries under 2.5 times the layer** | 88.2 | 1.91 | 1.80 |
+
+Waiting on every narrow link raised the frozen time at 620 to 800 kbit/s through node failures from 3.4 to 3.8%. Computing which way gives the earlier picture gained only 0.3 points, because a joiner's loss is not known yet.
+At most five copies of the teacher's audio, and pacing at 98% of the estimate, each gained nothing for this row. **It is still missed.** What is left is a joiner's delay, which takes 2 s to grow from 480 to 900 ms, and the 4% of the frames that are counted on stage, of which a third are late.

@@ -288,3 +288,18 @@ Between bad links, on fresh seeds:
 - At 40% independent loss a media byte costs 2.2 bytes, against the Goal of 2.0. The loss alone costs 1.67, and headers a tenth.
 - A bad speaker below 550 kbit/s delivers about 70% of its video frames, and so decides the row of students' video.
 - On stage a voice costs six to nine copies, so three voices fill a bad link of 1 Mbit/s.
+
+## Bursts beside independent loss
+
+`varying-links.yaml` missed T5 although its links lose no more than the reference's. They mix bursts with independent loss, which dilutes the measured correlation, and the meter then reported no bursts at all.
+Copies 10 ms apart counted as independent, and the teacher's overdue frames got no further ones. The rows are from 30 simulated seeds of six viewers who are often on stage, on such links.
+
+| On stage | T5, clean from bad, % (99.9) | Bad from clean (99.5) | Bad from bad (99.5) | No gap on bad links, % (95) |
+|---|---|---|---|---|
+| Before | 99.67 | 99.40 | 98.99 | 85.8 |
+| Every lossy link has bursts of at least 80 ms | 100 | 99.53 | 99.43 | 90.3 |
+| The same, from a correlation of 0.08 between adjacent packets | 99.95 | 99.49 | 99.32 | 90.3 |
+| The teacher's overdue frames always get copies | 99.54 | 99.65 | 99.22 | 92.0 |
+| **Both, with 60 ms** | 99.96 | 99.66 | 99.54 | 92.4 |
+
+On the reference links, the same class changed within its noise, for 0.7% more bytes on bad links. The gaps are still missed.
