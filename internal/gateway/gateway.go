@@ -4,7 +4,6 @@ package gateway
 
 import (
 	"context"
-	"hash/maphash"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -126,7 +125,7 @@ func New(c Config) *Gateway {
 	g.Removals = removal.New(g.Store, g.Fleet, g.Milestones, g.Quality)
 	g.Cluster = cluster.New(cluster.Config{Members: c.Members, Secrets: c.Secrets, GetLastContact: c.GetLastContact},
 		g.Store, g.Fleet, g.Recordings, g.Removals)
-	g.unauthorizedLimiter.seed = maphash.MakeSeed()
+	g.unauthorizedLimiter = newUnauthorizedLimiter()
 	g.mux = g.newMux()
 	return g
 }

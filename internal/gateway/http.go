@@ -117,7 +117,7 @@ func (g *Gateway) newMux() *http.ServeMux {
 func (g *Gateway) getOperations() map[string]httpapi.Handler {
 	limitReplies := httpapi.NewClassLimiter(maxClassReportCount).LimitReplies
 	limitBoards := httpapi.NewClassLimiter(maxClassReportCount).LimitReplies
-	records := quality.Handlers{Service: g.Quality, Classes: g.Store}
+	records := quality.NewHandlers(g.Quality, g.Store, g.Fleet)
 	operations := map[string]httpapi.Handler{
 		"POST " + api.JoinPath:    httpapi.DecodeBody(g.Joins.JoinClass),
 		"POST " + api.ClassesPath: httpapi.DecodeBody(g.Timetable.CreateClass),

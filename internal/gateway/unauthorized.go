@@ -1,21 +1,19 @@
 package gateway
 
 import (
-	"hash/maphash"
 	"net/http"
 	"net/netip"
-	"sync"
 	"time"
 
+	"zuhra.academy/classroom/internal/gateway/httpapi"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 const (
 	// An address gets 100 prompt replies with status 401, and then ten a second. Each further one waits for unauthorizedDelay.
-	unauthorizedCost  = 100 * time.Millisecond
-	unauthorizedBurst = 100 * unauthorizedCost
-	unauthorizedDelay = time.Second
-	// unauthorizedBucketCount keeps the memory fixed. Addresses whose hashes collide share a bucket.
+	unauthorizedInterval    = 100 * time.Millisecond
+	unauthorizedBurstCount  = 100
+	unauthorizedDelay       = time.Second
 	unauthorizedBucketCount = 1 << 12
 	// ipv6NetworkBitCount is the prefix length of one subscriber's IPv6 addresses.
 	ipv6NetworkBitCount = 64
@@ -24,20 +22,20 @@ const (
 // unauthorizedLimiter paces the requests without a valid token by their source. It delays only their replies, because students with
 // valid tokens can share that address behind a NAT or a proxy. It is safe for concurrent use.
 type unauthorizedLimiter struct {
-	seed    maphash.Seed
-	mutex   sync.Mutex
-	buckets [unauthorizedBucketCount]timeline.Bucket
+	*httpapi.RateLimiter[netip.Prefix]
+}
+
+func newUnauthorizedLimiter() unauthorizedLimiter {
+	return unauthorizedLimiter{httpapi.NewRateLimiter[netip.Prefix](unauthorizedInterval, unauthorizedBurstCount, unauthorizedBucketCount)}
 }
 
 // getDelay counts one refusal for remoteAddress, and returns the time for which its reply must wait.
-func (l *unauthorizedLimiter) getDelay(now timeline.Instant, remoteAddress string) time.Duration {
+func (l unauthorizedLimiter) getDelay(now timeline.Instant, remoteAddress string) time.Duration {
 	// Invalid addresses share the zero prefix.
 	source, _ := netip.ParseAddrPort(remoteAddress)
 	address := source.Addr().Unmap()
 	network, _ := address.Prefix(min(address.BitLen(), ipv6NetworkBitCount))
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.buckets[maphash.Comparable(l.seed, network)%unauthorizedBucketCount].Take(now, unauthorizedCost, unauthorizedBurst) {
+	if l.AdmitRequest(now, network) {
 		return 0
 	}
 	return unauthorizedDelay

@@ -175,7 +175,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		getStats: func(context.Context) (map[string]any, error) {
 			return map[string]any{
 				"gateway": server.GetStats(), "bridge": endpoints.GetStats(), "capacity": getCapacityMetrics(server),
-				"turn": relaying.GetStats(),
+				"turn": relaying.GetStats(), "quality": server.Quality.GetStats(),
 			}, nil
 		},
 		getStatus: func(context.Context) (any, error) { return flattenStats(server.GetStats()), nil },

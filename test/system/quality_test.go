@@ -118,5 +118,5 @@ func TestQualityRecordsNameTheLossyAndTheBlockedSubnet(t *testing.T) {
 	requireSuccess(t, cluster.KillNode(holder.ID))
 	requireSuccess(t, os.RemoveAll(cluster.Config.GetDataDirectory(holder)+quality.DirectorySuffix))
 	requireSuccess(t, cluster.StartNode(holder.ID))
-	waitForOutput(t, cluster, "class quality "+className, `(?s)CleanTel.*INCOMPLETE: gateway-2 has no records from before`)
+	waitForOutput(t, cluster, "class quality "+className, `(?s)CleanTel.*INCOMPLETE: The records from before \S+ may be missing at gateway-2\.`)
 }

@@ -3,6 +3,7 @@ package system
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -63,7 +64,9 @@ func TestCommandsManageEveryCopyOfARecording(t *testing.T) {
 	}
 
 	var reports errgroup.Group
-	for _, report := range []api.ViewReport{{Seconds: 30}, {Seconds: 90}, {Seconds: 90}, {Device: 7, Seconds: 5}} {
+	for _, report := range []api.ViewReport{
+		{Seconds: 30, AddedSeconds: 30}, {Seconds: 90, AddedSeconds: 60}, {Seconds: 90}, {Device: 7, Seconds: 5},
+	} {
 		reports.Go(func() error { return student.ReportView(ctx, report) })
 	}
 	requireSuccess(t, reports.Wait())
@@ -80,6 +83,11 @@ func TestCommandsManageEveryCopyOfARecording(t *testing.T) {
 	requireFailure("recording captions --file wrong.srt "+className, "expected WebVTT")
 	if stored := requireValue(student.ReadFile(ctx, api.FileCaptions)); string(stored) != captions {
 		t.Errorf("captions = %q, expected %q", stored, captions)
+	}
+	for _, arguments := range []string{"usage --from 2020-01-01", "class usage " + className} {
+		if output := requireValue(runCommand(t, directory, arguments)); !regexp.MustCompile(`(?m) [1-9]\d+ +1\.5$`).MatchString(output) {
+			t.Errorf("classroom %s prints %q, expected the replay's bytes and 1.5 minutes", arguments, output)
+		}
 	}
 	requireValue(runCommand(t, directory, "recording captions --remove "+className))
 	requireValue(runCommand(t, directory, "recording unpublish "+className))

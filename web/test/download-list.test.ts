@@ -115,6 +115,10 @@ test("offline or with a refused token, a link lists its downloads", browserTestO
       await page.context().setOffline(false);
       await openLink(artToken);
       await waitUntil("the attendance has the replayed time", async () => (await readReplaySeconds()) === 70, 250);
+      await waitUntil("the usage has the replayed time", async () => {
+        const reply = await cluster.requestAsAdmin("GET", "/v1/usage?from=2020-01-01T00:00:00Z");
+        return (await reply.json()).total.replay_minutes >= 1;
+      });
     },
   );
   for (const [scope, token] of [

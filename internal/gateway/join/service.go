@@ -4,13 +4,13 @@ package join
 
 import (
 	"context"
-	"hash/maphash"
 	"sync/atomic"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/gateway/fleet"
+	"zuhra.academy/classroom/internal/gateway/httpapi"
 	"zuhra.academy/classroom/internal/gateway/store"
 	"zuhra.academy/classroom/internal/gateway/timetable"
 	"zuhra.academy/classroom/internal/gateway/tokens"
@@ -29,7 +29,7 @@ type Service struct {
 	// getRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.
 	getRevokedNodes func() []link.NodeID
 
-	joinLimiter joinLimiter
+	joinLimiter *httpapi.RateLimiter[[2]string]
 	stampReads  stampReads
 	joinCount   atomic.Uint64
 }
@@ -42,7 +42,7 @@ func New(
 		SessionClock: NewSessionClock(time.Now()), store: classes, fleet: nodes, tokens: issuer, timetable: lessons,
 		getRevokedNodes: getRevokedNodes,
 	}
-	s.joinLimiter.seed = maphash.MakeSeed()
+	s.joinLimiter = httpapi.NewRateLimiter[[2]string](joinInterval, joinBurstCount, joinBucketCount)
 	return s
 }
 

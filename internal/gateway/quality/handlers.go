@@ -14,6 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/tombstone"
+	"zuhra.academy/classroom/internal/gateway/fleet"
 	"zuhra.academy/classroom/internal/gateway/httpapi"
 	classstore "zuhra.academy/classroom/internal/gateway/store"
 )
@@ -26,6 +27,8 @@ const (
 
 	// reportGrace is the time after the end of a class in which its clients' last reports are taken.
 	reportGrace = 15 * time.Minute
+	// A student may report once in each studentReportInterval, after a burst that covers repeated reloads.
+	studentReportInterval, studentBurstCount = 5 * time.Second, 20
 
 	defaultGroupCount, maxGroupCount = 20, 200
 	// defaultPeriod applies to a summary of all classes, and maxPeriod to every summary.
@@ -38,8 +41,16 @@ const (
 
 // Handlers connects a Service with the HTTP API. Package gateway authorizes each request first.
 type Handlers struct {
-	Service *Service
-	Classes *classstore.Store
+	service *Service
+	classes *classstore.Store
+	fleet   *fleet.Fleet
+	// reportLimiter keeps one student from filling the queue of writes, or taking the other clients' times.
+	reportLimiter *httpapi.RateLimiter[class.UserID]
+}
+
+// NewHandlers returns the handlers of service.
+func NewHandlers(service *Service, classes *classstore.Store, nodes *fleet.Fleet) Handlers {
+	return Handlers{service, classes, nodes, httpapi.NewRateLimiter[class.UserID](studentReportInterval, studentBurstCount, 1<<16)}
 }
 
 // requestedClass is the class that a request's path and its parameter "id" name.
@@ -56,10 +67,10 @@ func (h Handlers) findClass(ctx context.Context, request *http.Request) (request
 		return requestedClass{}, err
 	}
 	name := request.PathValue("name")
-	if running, isRunning := h.Classes.Classes.GetSnapshot().Classes[name]; isRunning && (id == 0 || class.ID(id) == running.ID) {
+	if running, isRunning := h.classes.Classes.GetSnapshot().Classes[name]; isRunning && (id == 0 || class.ID(id) == running.ID) {
 		return requestedClass{Class: running}, nil
 	}
-	record, err := h.Classes.LoadRecord(ctx, name, class.ID(id))
+	record, err := h.classes.LoadRecord(ctx, name, class.ID(id))
 	found := requestedClass{Class: classstore.ConvertRecord(record)}
 	if record.Ended {
 		found.endedAt = time.Unix(int64(max(record.EndUnixSeconds, record.RetentionUnixSeconds, record.Route.StartUnixSeconds)), 0)
@@ -112,21 +123,26 @@ func getClientAddress(request *http.Request, isBehindProxy bool) netip.Addr {
 
 // AddReport stores a student's api.QualityReport.
 func (h Handlers) AddReport(ctx context.Context, request *http.Request) (any, error) {
+	user := httpapi.GetClaims(ctx).User
+	if !h.reportLimiter.AdmitRequest(h.fleet.ReadClock(), user) {
+		return nil, httpapi.NewError(http.StatusTooManyRequests, api.CodeRateLimited, "user %q reports more than once in %v", user,
+			studentReportInterval)
+	}
 	return httpapi.DecodeBody(func(ctx context.Context, report api.QualityReport) (reply receiptReply, _ error) {
 		found, err := h.findClass(ctx, request)
 		if err != nil {
 			return reply, err
 		}
-		if !found.endedAt.IsZero() && h.Service.config.GetTime().Sub(found.endedAt) > reportGrace {
+		if !found.endedAt.IsZero() && h.service.config.GetTime().Sub(found.endedAt) > reportGrace {
 			return reply, httpapi.NewError(http.StatusConflict, api.CodeRefused,
 				"class %q has ended more than %v ago", found.Name, reportGrace)
 		}
 		reporter := Reporter{
 			Class: Class{Name: found.Name, Identity: tombstone.Class{Route: found.GetRoute(), Course: found.Course}},
-			User:  httpapi.GetClaims(ctx).User, UserAgent: request.UserAgent(),
-			Address: getClientAddress(request, h.Service.config.Self.PlainHTTP),
+			User:  user, UserAgent: request.UserAgent(),
+			Address: getClientAddress(request, h.service.config.Self.PlainHTTP),
 		}
-		reply.QualityReceipt, reply.isConnectionIdle, err = h.Service.AddReport(ctx, &reporter, &report)
+		reply.QualityReceipt, reply.isConnectionIdle, err = h.service.AddReport(ctx, &reporter, &report)
 		return reply, err
 	})(ctx, request)
 }
@@ -160,7 +176,7 @@ func (h Handlers) GetSummary(ctx context.Context, request *http.Request) (any, e
 	if err = cmp.Or(periodErr, limitErr, err); err != nil {
 		return nil, err
 	}
-	query := Query{By: by, Limit: cmp.Or(int(limit), defaultGroupCount), Until: cmp.Or(until, h.Service.config.GetTime())}
+	query := Query{By: by, Limit: cmp.Or(int(limit), defaultGroupCount), Until: cmp.Or(until, h.service.config.GetTime())}
 	query.From = cmp.Or(from, query.Until.Add(-defaultPeriod))
 	if err := checkPeriod(query.From, query.Until); err != nil {
 		return nil, err
@@ -177,7 +193,7 @@ func (h Handlers) GetSummary(ctx context.Context, request *http.Request) (any, e
 		return nil, newRequestError(`the period from "from" to "until" is %v, expected at most %v`,
 			query.Until.Sub(query.From).Round(time.Minute), maxPeriod)
 	}
-	return h.Service.Summarize(ctx, &query), nil
+	return h.service.Summarize(ctx, &query), nil
 }
 
 // GetStudentRecords returns an api.StudentQuality.
@@ -192,7 +208,7 @@ func (h Handlers) GetStudentRecords(ctx context.Context, request *http.Request) 
 		return nil, err
 	}
 	query := StudentQuery{User: user, ClassName: found.Name, Class: found.ID, At: at}
-	query.From, query.Until = found.limitPeriod(time.Time{}, h.Service.config.GetTime(), maxStudentPeriod)
+	query.From, query.Until = found.limitPeriod(time.Time{}, h.service.config.GetTime(), maxStudentPeriod)
 	if !at.IsZero() {
 		query.From, query.Until = found.limitPeriod(time.Time{}, at.Add(studentMargin), 2*studentMargin)
 		if !request.URL.Query().Has("id") && at.Add(time.Minute).Unix() < int64(found.StartUnixSeconds) {
@@ -205,33 +221,33 @@ func (h Handlers) GetStudentRecords(ctx context.Context, request *http.Request) 
 	if query.Class == 0 || !found.endedAt.IsZero() {
 		loadContext, cancel := context.WithTimeout(ctx, httpapi.DirectoryTimeout)
 		defer cancel()
-		if err := h.Service.config.Tombstones.LoadTombstones(loadContext); err != nil {
+		if err := h.service.config.Tombstones.LoadTombstones(loadContext); err != nil {
 			return nil, httpapi.NewUnavailableError(err)
 		}
 	}
-	return h.Service.ReadStudent(ctx, &query), nil
+	return h.service.ReadStudent(ctx, &query), nil
 }
 
 // GetUsage returns the api.Usage of all classes.
 func (h Handlers) GetUsage(ctx context.Context, request *http.Request) (any, error) {
 	from, until, err := parsePeriod(request)
-	until = cmp.Or(until, h.Service.config.GetTime())
+	until = cmp.Or(until, h.service.config.GetTime())
 	if err == nil && !request.URL.Query().Has("from") {
 		err = newRequestError(`parameter "from" is required`)
 	}
 	if err = cmp.Or(err, checkPeriod(from, until)); err != nil {
 		return nil, err
 	}
-	return h.Service.GetUsage(ctx, from, until), nil
+	return h.service.GetUsage(ctx, from, until), nil
 }
 
 // GetClassUsage returns the api.ClassUsage of a running or ended class. Floor control has its live totals.
 func (h Handlers) GetClassUsage(ctx context.Context, request *http.Request) (any, error) {
-	record, err := h.Classes.FindReportedClass(ctx, request)
+	record, err := h.classes.FindReportedClass(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	live, err := h.Classes.ReadUsage(ctx, record.Route.ID)
+	live, err := h.classes.ReadUsage(ctx, record.Route.ID)
 	if err != nil {
 		return nil, httpapi.NewUnavailableError(err)
 	}
@@ -239,7 +255,7 @@ func (h Handlers) GetClassUsage(ctx context.Context, request *http.Request) (any
 	usage.UsageTotals = (&Usage{SentBytes: live.SentBytes, ViewerMs: live.ViewerMilliseconds}).getTotals()
 	if record.Schedule.IsRecorded {
 		start := time.Unix(int64(record.Route.StartUnixSeconds), 0)
-		stored := h.Service.sumUsage(ctx, selection{Class: record.Route.ID, Until: math.MaxUint32}, start)
+		stored := h.service.sumUsage(ctx, selection{Class: record.Route.ID, Until: math.MaxUint32}, start)
 		usage.ReplayBytes, usage.ReplayMinutes, usage.Gaps = stored.Total.ReplayBytes, stored.Total.ReplayMinutes, stored.Gaps
 	}
 	return usage, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -194,16 +195,21 @@ func (s *Service) callGateways(ctx context.Context, gateways []*config.Node, r *
 	return replies
 }
 
-// describeGaps returns a sentence for each of replies that may lack some of its subject, such as "records", since the time from.
+// describeGaps describes those of replies that may lack some of their subject, such as "records", since the time from.
 func describeGaps(replies []*reply, from time.Time, subject string) []string {
 	gaps := []string{}
+	var newerNames []string
+	var completeFrom int64
 	for _, r := range replies {
 		if r.Error != "" {
 			gaps = append(gaps, fmt.Sprintf("The %s of %s cannot be read, because it %s.", subject, r.gatewayName, r.Error))
 		} else if r.CompleteFrom > from.Add(clockTolerance).Unix() {
-			gaps = append(gaps, fmt.Sprintf("%s has no %s from before %s.", r.gatewayName, subject,
-				time.Unix(r.CompleteFrom, 0).UTC().Format(time.RFC3339)))
+			newerNames, completeFrom = append(newerNames, r.gatewayName), max(completeFrom, r.CompleteFrom)
 		}
+	}
+	if len(newerNames) > 0 {
+		gaps = append(gaps, fmt.Sprintf("The %s from before %s may be missing at %s.", subject,
+			time.Unix(completeFrom, 0).UTC().Format(time.RFC3339), strings.Join(newerNames, ", ")))
 	}
 	return gaps
 }

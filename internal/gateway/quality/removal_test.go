@@ -92,6 +92,21 @@ func TestGatewayThatMissedAnErasureRevealsNothingAndAppliesItLater(t *testing.T)
 	waitUntil(t, "no file has the record", func() bool { return !f.isOnDisk(marker) })
 }
 
+func TestReportThatPrecedesARestartedGatewaysTombstonesIsErasedToo(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	f.reportMarker(1, "erased")
+	f.eraseStudent("erased", 1)
+	f.getService(1).ConfirmRemovals(t.Context())
+	f.stopGateway(1)
+	f.startGateway(1)
+	f.reportMarker(1, "erased")
+	f.getService(1).ConfirmRemovals(t.Context())
+	if classes := f.getService(1).FindClasses(t.Context(), "erased", ""); len(classes) > 0 {
+		t.Errorf("the erased student has records in %v", classes)
+	}
+}
+
 func TestNextProcessFinishesAPurge(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
@@ -155,8 +170,9 @@ func TestRetentionAndAShortDiskRemoveTheOldestDays(t *testing.T) {
 	requireRemaining(2, "before 2027-01-08T00:00:00Z", nil)
 	requireRemaining(1, "before 2027-01-21T00:00:00Z", nil)
 	requireRemaining(1, "before 2027-01-21T00:00:00Z", errDiskFull)
-	if _, _, err := service.AddReport(t.Context(), newReporter(1, "u2", "10.1.0.1"), f.newReport(api.QualityMeasurement{})); err == nil {
-		t.Error("a report is stored on a full disk")
+	if _, _, err := service.AddReport(t.Context(), newReporter(1, "u2", "10.1.0.1"), f.newReport(api.QualityMeasurement{})); err == nil ||
+		service.GetStats() != (Stats{StoredReports: 4, UnstoredReports: 1}) {
+		t.Errorf("on a full disk, a report has the error %v and the counters are %+v", err, service.GetStats())
 	}
 	f.freeSize.Store(1 << 50)
 	requireValue(0, service.flushUsage(f.getStore(1)))
@@ -187,7 +203,7 @@ func TestDamagedStoreIsReportedAndThenReplaced(t *testing.T) {
 	f.startGateway(1)
 	f.reportMarker(1, "u1")
 	summary := f.summarize(1)
-	if summary.Total.RecordCount != 1 || !strings.Contains(strings.Join(summary.Gaps, ""), "no records from before") {
+	if summary.Total.RecordCount != 1 || !strings.Contains(strings.Join(summary.Gaps, ""), "may be missing") {
 		t.Errorf("the store has %d records and the gaps %q, expected the new record and a gap", summary.Total.RecordCount, summary.Gaps)
 	}
 }

@@ -169,9 +169,13 @@ func (s *Service) AddReport(
 	for _, holder := range holders {
 		if result = s.callGateway(ctx, holder, addition); result.Error == "" {
 			var interval time.Duration
-			s.runLocked(func() { interval = s.schedule.takeSlot(time.Now()) })
+			s.runLocked(func() {
+				interval = s.schedule.takeSlot(time.Now())
+				s.stats.StoredReports++
+			})
 			return api.QualityReceipt{NextReportSeconds: int(interval.Seconds())}, interval > maxIdleDuration, nil
 		}
 	}
+	s.runLocked(func() { s.stats.UnstoredReports++ })
 	return receipt, true, httpapi.NewError(http.StatusServiceUnavailable, api.CodeUnavailable, "%s %s", result.gatewayName, result.Error)
 }

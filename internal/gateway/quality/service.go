@@ -85,6 +85,7 @@ type Service struct {
 	failures     map[string]error
 	pendingUsage map[string]Usage
 	schedule     reportSchedule
+	stats        Stats
 	calls        map[uint64]*pendingCall
 	executions   map[uint64]bool
 	// silentAt has the last time at which each gateway has failed to answer.
@@ -111,6 +112,17 @@ func (s *Service) runLocked(access func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	access()
+}
+
+// Stats counts the valid reports that have reached this gateway from clients.
+type Stats struct {
+	StoredReports, UnstoredReports uint64
+}
+
+// GetStats returns the counters since New.
+func (s *Service) GetStats() (stats Stats) {
+	s.runLocked(func() { stats = s.stats })
+	return stats
 }
 
 // recordResult keeps err, which may be nil, as the result of the last attempt to do task.

@@ -181,7 +181,7 @@ func TestRecordsOfADeadGatewayAreAMarkedGap(t *testing.T) {
 	f.stopGateway(1)
 	requireValue(0, os.RemoveAll(f.getStorePath(1)))
 	f.startGateway(1)
-	requireRecords(1, "gateway-1 has no records from before 2027-01-06T22:01:00Z.")
+	requireRecords(1, "The records from before 2027-01-06T22:01:00Z may be missing at gateway-1.")
 }
 
 func TestLongPeriodHasABoundedSeries(t *testing.T) {

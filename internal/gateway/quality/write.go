@@ -77,7 +77,8 @@ func (w *recordWriter) addSubmission(submitted *submission) error {
 			continue
 		}
 		id := getPartitionID(submitted.Class.Identity.Route.ID, added.Minute)
-		if _, exists := w.store.partitions[id]; !exists && w.change.partitions[id] == nil {
+		// A gateway that has just restarted knows fewer erasures than it has applied, and must then apply the others again.
+		if p, exists := w.store.partitions[id]; (!exists || p.ErasureCount > len(removed.erasures)) && w.change.partitions[id] == nil {
 			w.change.partitions[id] = &partition{ID: id, Class: submitted.Class}
 			w.change.partitions[id].recordErasures(removed.erasures)
 		}
