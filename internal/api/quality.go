@@ -103,7 +103,7 @@ type QualityTotals struct {
 	DurationMs       int64 `json:"duration_ms"`
 	SilenceMs        int64 `json:"silence_ms"`
 	FreezeMs         int64 `json:"freeze_ms"`
-	// LossPermille and RoundTripMs are means over the records with a connection.
+	// LossPermille and RoundTripMs are means over the time with a connection.
 	LossPermille          int64 `json:"loss_permille"`
 	RoundTripMs           int64 `json:"round_trip_ms"`
 	Bytes                 int64 `json:"bytes"`

@@ -788,8 +788,8 @@ components:
           duration_ms: {type: integer}
           silence_ms: {type: integer}
           freeze_ms: {type: integer}
-          loss_permille: {type: integer, description: The mean of the records with a connection}
-          round_trip_ms: {type: integer, description: The mean of the records with a connection}
+          loss_permille: {type: integer, description: The mean over the time with a connection}
+          round_trip_ms: {type: integer, description: The mean over the time with a connection}
           bytes: {type: integer}
           failed_connection_count: {type: integer}
           layer_counts: {type: array, items: {type: integer}, description: "Records without video, then those of each layer from the lowest"}

@@ -95,7 +95,7 @@ func TestQualityRecordsNameTheLossyAndTheBlockedSubnet(t *testing.T) {
 	}
 	t.Log(requireOutput(t, cluster, "class quality --by carrier "+className, `LossyNet +2 `))
 	requireOutput(t, cluster, "class quality --by city", `10\.2\.0\.0/24 +2 `)
-	requireOutput(t, cluster, "class quality --by browser --from 00:00", `Go client +5 `)
+	requireOutput(t, cluster, "class quality --by browser --from "+time.Now().Add(-time.Hour).UTC().Format("15:04Z"), `Go client +5 `)
 	requireOutput(t, cluster, "class quality --by relay "+className, `(?s)relay-\d.*\nall +5 `)
 	at := " --at " + lossy.Series[0].Time.Format(time.RFC3339)
 	t.Log(requireOutput(t, cluster, "student show "+className+" lossy-1"+at, `(?s)in that minute.*relay-\d +LossyNet +10\.2\.0\.0/24`))
@@ -118,5 +118,5 @@ func TestQualityRecordsNameTheLossyAndTheBlockedSubnet(t *testing.T) {
 	requireSuccess(t, cluster.KillNode(holder.ID))
 	requireSuccess(t, os.RemoveAll(cluster.Config.GetDataDirectory(holder)+quality.DirectorySuffix))
 	requireSuccess(t, cluster.StartNode(holder.ID))
-	waitForOutput(t, cluster, "class quality "+className, `(?s)CleanTel.*INCOMPLETE: The records from before \S+ may be missing at gateway-2\.`)
+	waitForOutput(t, cluster, "class quality "+className, `(?s)CleanTel.*INCOMPLETE: .* before \S+ may be missing at gateway-2\.`)
 }

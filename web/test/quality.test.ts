@@ -41,8 +41,14 @@ test("the operator sees a page's outage, and a page that reaches no relay", brow
 
   const watcher = await fixture.enterClass("student", "watcher", { missingApis: ["VideoDecoder"], isUnobserved: true });
   await watcher.waitUntilText("#phase", "Live");
-  // The page reads the browser's statistics once a second.
-  await watcher.page.evaluate("new Promise((resolve) => setTimeout(resolve, 2500))");
+  // Every third read of the browser's statistics is the meter's.
+  await watcher.page.evaluate(`new Promise((resolve) => {
+    const { getStats } = RTCPeerConnection.prototype;
+    let readCount = 0;
+    RTCPeerConnection.prototype.getStats = function () {
+      return getStats.call(this).finally(() => ++readCount >= 8 && resolve());
+    };
+  })`);
   await watcher.clickButton("Leave");
   await waitForSum("watcher", "bytes", 1000);
 

@@ -154,6 +154,8 @@ const (
 	sumDuration
 	sumSilence
 	sumFreeze
+	// sumLoss and sumRoundTrip are weighted by sumConnected, the time with a connection.
+	sumConnected
 	sumLoss
 	sumRoundTrip
 	sumBytes
@@ -186,18 +188,19 @@ func (s *sums) addRecord(m *api.QualityMeasurement, sign int64) {
 	}
 	if isUnconnected(m) {
 		s[sumUnconnected] += sign
-	} else {
-		s[sumLoss] += sign * m.LossPermille
-		s[sumRoundTrip] += sign * m.RoundTripMs
 	}
+	connectedMs := sign * (m.DurationMs - m.ConnectingMs - m.SilenceMs)
+	s[sumConnected] += connectedMs
+	s[sumLoss] += connectedMs * m.LossPermille
+	s[sumRoundTrip] += connectedMs * m.RoundTripMs
 }
 
 func (s *sums) getTotals() api.QualityTotals {
-	connectedCount := max(s[sumRecords]-s[sumUnconnected], 1)
+	connectedMs := max(s[sumConnected], 1)
 	return api.QualityTotals{
 		RecordCount: s[sumRecords], PoorCount: s[sumPoor], UnconnectedCount: s[sumUnconnected], DurationMs: s[sumDuration],
 		SilenceMs: s[sumSilence], FreezeMs: s[sumFreeze], Bytes: s[sumBytes], FailedConnectionCount: s[sumFailures],
-		LossPermille: s[sumLoss] / connectedCount, RoundTripMs: s[sumRoundTrip] / connectedCount,
+		LossPermille: s[sumLoss] / connectedMs, RoundTripMs: s[sumRoundTrip] / connectedMs,
 		LayerCounts: [wire.LayerCount + 1]int64(s[sumLayers:]),
 	}
 }

@@ -38,6 +38,7 @@ func drawMeasurement(random *rand.Rand) api.QualityMeasurement {
 
 // sumRecordsDirectly restates the manual's definitions, without the sums of the store.
 func sumRecordsDirectly(records []*modelRecord) (totals api.QualityTotals) {
+	var connectedMs int64
 	for _, r := range records {
 		totals.RecordCount++
 		totals.LayerCounts[r.Layer+1]++
@@ -48,14 +49,14 @@ func sumRecordsDirectly(records []*modelRecord) (totals api.QualityTotals) {
 			r.LossPermille > 50 || r.ConnectingMs > 5000 {
 			totals.PoorCount++
 		}
-		if r.ConnectingMs+r.SilenceMs == r.DurationMs {
+		weight := r.DurationMs - r.ConnectingMs - r.SilenceMs
+		if connectedMs += weight; weight == 0 {
 			totals.UnconnectedCount++
-		} else {
-			totals.LossPermille, totals.RoundTripMs = totals.LossPermille+r.LossPermille, totals.RoundTripMs+r.RoundTripMs
 		}
+		totals.LossPermille, totals.RoundTripMs = totals.LossPermille+weight*r.LossPermille, totals.RoundTripMs+weight*r.RoundTripMs
 	}
-	totals.LossPermille /= max(totals.RecordCount-totals.UnconnectedCount, 1)
-	totals.RoundTripMs /= max(totals.RecordCount-totals.UnconnectedCount, 1)
+	totals.LossPermille /= max(connectedMs, 1)
+	totals.RoundTripMs /= max(connectedMs, 1)
 	return totals
 }
 
