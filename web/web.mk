@@ -2,7 +2,7 @@
 
 BINARY ?= bin/classroom
 
-.PHONY: web-build web-lint web-test bench-browser bench-phone
+.PHONY: web-build web-lint web-test bench-browser bench-phone screenshots
 
 web/node_modules/.package-lock.json: web/package.json web/package-lock.json
 	cd web && npm ci --ignore-scripts --no-audit --no-fund
@@ -23,6 +23,10 @@ web-test: web/node_modules/.package-lock.json
 # Measures what real pages play. Name parts as in `make bench-browser ARGS="loss40 join"` (web/test/benchmark.ts lists them).
 bench-browser: build
 	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" node --import tsx test/benchmark.ts $(ARGS)
+
+# Renews the manual's pictures of the pages in docs/images. It needs Chromium and ffmpeg.
+screenshots: build
+	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" node --import tsx test/screenshots.ts ../docs/images
 
 # Debian's ffmpeg lacks libvmaf. Only bench-phone uses this build, and FFPROBE=PATH selects another.
 FFPROBE ?= $(CURDIR)/.tools/node_modules/@ffprobe-installer/linux-x64/ffprobe
