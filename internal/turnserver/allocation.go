@@ -44,7 +44,11 @@ type allocation struct {
 	// These belong to the goroutine in which pion calls ReadFrom. blockedDuration is the time for which writes to the client have
 	// blocked since the socket was last empty.
 	blockedDuration time.Duration
-	extendedAt      time.Time
+	// writeSize is the number of buffered bytes from which the client gets a write, although the socket has more.
+	writeSize int
+	// periodSize counts the node's bytes since periodStart.
+	periodStart time.Time
+	periodSize  int
 }
 
 func newAllocation(client *connection, holder person) *allocation {
@@ -111,7 +115,7 @@ func (a *allocation) ReadFrom(buffer []byte) (size int, _ net.Addr, err error) {
 	if a.socket == nil {
 		return 0, nil, net.ErrClosed
 	}
-	if err := a.flushClient(len(buffer) + stunHeaderSize); err != nil {
+	if err := a.flushClient(a.writeSize); err != nil {
 		return 0, nil, err
 	}
 	pollErr := a.rawSocket.Read(func(descriptor uintptr) (isDone bool) {
@@ -120,22 +124,30 @@ func (a *allocation) ReadFrom(buffer []byte) (size int, _ net.Addr, err error) {
 			return true
 		}
 		a.blockedDuration = 0
-		err = a.flushClient(maxWriteSize)
+		err = a.flushClient(0)
 		return err != nil
 	})
 	if err := errors.Join(pollErr, err); err != nil {
 		return 0, nil, err
 	}
-	a.client.server.sentBytes.Add(uint64(size))
-	if now := time.Now(); now.Sub(a.extendedAt) > a.client.server.idleTimeout/10 {
-		a.extendedAt = now
-		a.client.extendDeadline()
-	}
+	a.countPacket(size)
 	return size, a.peer, nil
 }
 
-func (a *allocation) flushClient(roomSize int) error {
-	duration, err := a.client.flushWrites(roomSize)
+// countPacket postpones the idle timeout and sets writeSize, once in each tenth of that timeout. A write then holds what the node sends
+// in icetcp.MaxQueueDelay. A larger one would block a narrow link for so long that the packets behind it are dropped.
+func (a *allocation) countPacket(size int) {
+	a.client.server.sentBytes.Add(uint64(size))
+	a.periodSize += size
+	if elapsed := time.Since(a.periodStart); elapsed > a.client.server.idleTimeout/10 {
+		a.writeSize = min(int(time.Duration(a.periodSize)*icetcp.MaxQueueDelay/elapsed), maxWriteSize)
+		a.periodStart, a.periodSize = time.Now(), 0
+		a.client.extendDeadline()
+	}
+}
+
+func (a *allocation) flushClient(minSize int) error {
+	duration, err := a.client.flushWrites(minSize)
 	a.blockedDuration += duration
 	return err
 }

@@ -26,7 +26,7 @@ const (
 	firstChannelByte = 0x40
 	// dataIndicationType is the STUN type of the message that carries a node's packet before the client has bound a channel.
 	dataIndicationType = 0x0017
-	// maxWriteSize bounds one TLS record, of which a client can use nothing before it has all.
+	// maxWriteSize is the most that the write buffer collects before a further message. That holds a frame of the best layer.
 	maxWriteSize = 8 << 10
 	// maxMessageRate, per second, is three times what a teacher's browser sends. The server reads no faster.
 	maxMessageRate = 2000
@@ -72,7 +72,7 @@ type connection struct {
 func (s *Server) serveConnection(conn bufferedConn, socket net.Conn) {
 	c := &connection{
 		bufferedConn: conn, server: s, socket: socket, relayedIP: s.routes.Load().relayedIP, readEnded: make(chan struct{}),
-		messages: rate.NewLimiter(maxMessageRate, maxMessageRate), writer: bufio.NewWriterSize(conn, maxWriteSize),
+		messages: rate.NewLimiter(maxMessageRate, maxMessageRate), writer: bufio.NewWriterSize(conn, maxWriteSize+readBufferSize),
 	}
 	if !c.relayedIP.IsValid() || icetcp.LimitUnsentBytes(socket) != nil {
 		return
@@ -162,12 +162,12 @@ func (c *connection) WriteTo(message []byte, _ net.Addr) (int, error) {
 	return size, err
 }
 
-// flushWrites sends what WriteTo has buffered, unless the buffer still has room for roomSize bytes. It returns how long that took.
-func (c *connection) flushWrites(roomSize int) (time.Duration, error) {
+// flushWrites sends what WriteTo has buffered, if that is at least minSize bytes. It returns how long that took.
+func (c *connection) flushWrites(minSize int) (time.Duration, error) {
 	start := time.Now()
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if c.writer.Available() >= roomSize {
+	if c.writer.Buffered() < minSize {
 		return 0, nil
 	}
 	err := c.writer.Flush()

@@ -277,10 +277,11 @@ func TestLimitsCountOnlyOpenAllocations(t *testing.T) {
 }
 
 func TestOnlyANodesPacketsKeepAnAllocation(t *testing.T) {
-	const timeout = time.Second
+	t.Parallel()
+	const timeout = 3 * time.Second
 	f := newFixture(t, func(f *fixture) { f.idleTimeout = timeout })
 	relayed := requireValue(tunnel.Allocate(t.Context(), f.newTunnelConfig("student")))
-	for start := time.Now(); time.Since(start) < 2*timeout; time.Sleep(timeout / 100) {
+	for start := time.Now(); time.Since(start) < timeout*4/3; time.Sleep(timeout / 100) {
 		exchangePackets(t, relayed, f.nodeAddress, f.node)
 	}
 	waitUntil(t, "the allocation has ended", func() bool {

@@ -33,3 +33,50 @@ Admission at a relay is limited by person, not by address, so it needed nothing.
 TURN in every dial would cost the gateways four TLS connections for each of 400,000 students. So a dial gets one second alone. It is then replaced, and not restarted: an ICE restart changes the username, so the node would have had two sessions for one DTLS client.
 
 A dead relay looks like a firewall. If its 8,000 viewers all fell back, the gateways would get 16,000 handshakes for nothing. So a relay's dial does not fall back while another connection is direct.
+
+## Measurements
+
+All are measured on a shared machine with a load average of 40 to 150, on three CPUs, between two network namespaces without added delay. The cluster had the manual's layout for IPv6 and port 443, with two gateways.
+
+### Chromium 156, from the tap on Join to the first sound
+
+The TLS firewall dropped all UDP and every other port, and sent port 443 through HAProxy's `req.ssl_hello_type`. Squid allowed `dstdomain .class.test`, and everything else was dropped.
+
+| Network | Full page | Watch-only page, as the class's only WHEP viewer |
+|---|---|---|
+| Open | 0.34 to 0.44 s (4 joins) | 1.5 s |
+| Only TLS on port 443 | 1.42 to 1.53 s (5) | 4.2 s |
+| Squid | 1.47 and 1.58 s | 3.7 s |
+| Only IPv6, direct | 0.50 s | 2.0 s |
+| Only IPv6 and TCP 443 | 1.64 s | 4.4 s |
+
+Earlier joins with the demo teacher took 1.5 to 3.7 s. The slow ones, and a "gap" of 2.776 s after every gateway's death, seemed to be faults. That gap was the same in three runs, and vanished with a continuous tone: the demo's recording has a pause. The figures for the two firewalls use the tone.
+
+With the tone, the longest silence after the relaying gateway was killed (3 runs) or stopped (2) was one hop of the probe, 20 to 21 ms, as before the fault. A relay's death behind TURN gave the same (2). The probe does not tell concealed audio from real. A promotion took 2.2 and 2.5 s from the raised hand.
+
+### The size of a write
+
+Go clients went through `turnserver/tunnel` and a `tbf` queue of 200 ms. The step is from 3 Mbit/s to 250 kbit/s for 4 s, twice. CPU time is the gateway's for each viewer-second at 1.3 Mbit/s, with 100 viewers and their standbys. Each cell has one figure for each run.
+
+| Variant | Pictures a second at 400 kbit/s | Audio frames a second with steps, of 50 | CPU, ms |
+|---|---|---|---|
+| ICE-TCP, for comparison | 14.8, 15.8 | 50.0 | |
+| No drops and no `TCP_NOTSENT_LOWAT` | 17.4, 18.1 | 43.9, 46.4 | |
+| One write for each packet | | | 2.93, 2.49 |
+| Writes of up to 8 KiB, my first version | 4.0, 9.8 | 49.1 | 1.93, 2.15 |
+| The same, dropping after 240 ms | | 49.3, 49.6 | |
+| Writes of up to 3 KiB | 15.4, 13.3 | 49.4, 49.9 | 2.69, 2.57 |
+| Writes of 60 ms of the node's rate, chosen | 12.2, 14.7 | 49.3, 49.2 | 1.99, 1.64 |
+
+Dropping is needed for audio when a link slows down. But 8 KiB block a link of 400 kbit/s for 160 ms, so the first version dropped packets in every keyframe, and the relay took that for loss. Small writes fixed it and cost 29% more CPU time. Sizing a write by the rate keeps both. It still loses 1.5% of the audio at such steps, where ICE-TCP lost none in its one run.
+
+The relays took 1.0 to 1.3 ms for each viewer-second in the same runs, so a TURN viewer costs the gateway 1.7 times what it costs the relay. The first version took 2.8 ms in two busier runs, and 1.7 ms for the low layer alone. System calls were 36% of its profile, and pion's allocation for each packet 8%. With 200 allocations the gateway had 115 MB.
+
+The limit of 400 allocations for each CPU is extrapolated: 200 viewers take 40 to 55% of a CPU, and 80 to 110% once every standby has become active. Nothing was run at that limit.
+
+## Next steps
+
+- Remember on the device that its network needs TURN, which would save the first second of later joins.
+- Count an allocation by its traffic, so that standbys and unused second allocations take less of the limit.
+- A firewall that passes STUN and then drops DTLS gets no fallback, because the dial has an answer.
+- A proxy that decrypts TLS needs a carrier over WebSocket.

@@ -18,15 +18,22 @@ import { waitUntil } from "./support/process";
 
 const GATEWAY_NAMES = ["gateway-1", "gateway-2"];
 const TLS_HANDSHAKE_TYPE = 22;
+/** A standby connection takes minutes to receive this many bytes. */
+const MEDIA_SIZE = 10_000;
 
 /** Returns the value of an address field in a node's entry of the cluster file. */
 function findAddress(cluster: Cluster, node: string, field: string): string {
   return new RegExp(`name: ${node}\\n[^]*? ${field}: (\\S+)`).exec(readFileSync(cluster.config, "utf8"))?.[1] as string;
 }
 
-async function readAllocationCount(cluster: Cluster, gateway: string): Promise<number> {
-  const metrics = await (await fetch(`http://${findAddress(cluster, gateway, "debug_address")}/metrics`)).text();
-  return Number(/^classroom_turn_allocation_count\S* (\d+)/m.exec(metrics)?.[1]);
+/** Returns the bytes that each gateway has relayed to clients. */
+function readRelayedSizes(cluster: Cluster): Promise<number[]> {
+  return Promise.all(
+    GATEWAY_NAMES.map(async (name) => {
+      const metrics = await (await fetch(`http://${findAddress(cluster, name, "debug_address")}/metrics`)).text();
+      return Number(/^classroom_turn_sent_bytes_total\S* (\S+)/m.exec(metrics)?.[1]);
+    }),
+  );
 }
 
 /** Restarts the gateways of `cluster` with names, the certificate and TURN. Returns their processes. */
@@ -106,10 +113,13 @@ test("a school that passes only TLS to the academy's domain", options, async (t)
   const student = await enterClass("student", { voice: "student" });
   await t.test("lets a student listen", () => waitUntilNewSound(student));
 
-  await t.test("keeps the student listening after the death of a gateway", async () => {
-    for (const name of GATEWAY_NAMES)
-      await waitUntil(`${name} relays`, async () => (await readAllocationCount(cluster, name)) > 0);
-    gateways[0]?.kill("SIGKILL");
+  await t.test("keeps the student listening after the death of the gateway that relays", async () => {
+    const previousSizes = await readRelayedSizes(cluster);
+    const busyIndex = await waitUntil("a gateway relays the student's media", async () => {
+      const sizes = await readRelayedSizes(cluster);
+      return [...sizes.entries()].find(([index, size]) => size - (previousSizes[index] ?? 0) > MEDIA_SIZE);
+    }).then(([index]) => index);
+    gateways[busyIndex]?.kill("SIGKILL");
     // The player holds less than a second of sound.
     await student.page.waitForTimeout(1000);
     await waitUntilNewSound(student);
