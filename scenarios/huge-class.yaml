@@ -1,5 +1,5 @@
 # One class of 250,000 beside 39 others, with a storm of hands, a quiz, and the deaths of a hub and of its core.
-# docs/testing.md#a-run-on-254-machines has the commands.
+# docs/testing.md#a-run-on-256-machines has the commands.
 seed: 86102
 duration: 92s
 

@@ -33,6 +33,17 @@ relative to its cap, and the share of the whole run in which the teacher's video
 - **Marking the heartbeats** made hubs dial further parents, each of which sends audio: 18 links instead of 10.
 - The second marked period costs 250 ms of reaction. Without it, the end of any short outage would look like congestion and cost the upper layers for about ten seconds (by reasoning).
 
+## On real processes
+
+The same class, with a firewall rule that polices each core's datagrams at 10 Mbit/s with a burst of 100 ms. The versions ran alternately on four CPUs of a shared machine, with generators on time.
+All of the teacher's audio was on time in every run.
+
+| Seed | `35f0f1e9`: offered; frozen | Now |
+|---|---|---|
+| 71 | 12.0; 15.2% | 0.94; 1.1% |
+| 72 | 9.7; 16.6% | 1.05; 2.3% |
+| 73 | 11.6; 13.6% | 0.98; 0.4% |
+
 ## What remains
 
 - Below about a third of the demand, the floor exceeds the interface, and the core still offers up to 2.7 times its cap.

@@ -101,3 +101,9 @@ The [run with 400,000 viewers](../measurements/huge-class.md) found two small bi
 
 One run of `hand-raise-storm.yaml` (seed 62257) failed the comparisons of video. Only 300 of its 12,300 viewers get video, so a lossy link class had about two of those in its sample,
 and one viewer has no variance (inferred from the counts). Viewers with and without video now have a sample each.
+
+## At full size
+
+Four generators of the run with 400,000 viewers were profiled for 46 s. The kernel took 35% of their time (reads 13, sends 10, polls and sleeps 11), prefetching 11%, the cipher 6%, the link model and its queues
+about 12%, and parsing, judging and the timers of the client 26%. The collector took under 1%, so the heap's threshold did not cost the 8 points. The prototypes' 0.58 to 0.67 for light viewers included a VAES cipher and
+a shared socket, which are both declined: the first needs a copied object file, and the second makes the servers look 8% cheaper. Without those and the bypass, the remaining changes add up to about a tenth (estimated).

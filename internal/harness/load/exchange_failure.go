@@ -17,8 +17,9 @@ import (
 // maxFailureSize bounds the text of a failure.
 const maxFailureSize = 4 << 10
 
-// watchKeepAlive finds a machine that has lost its power within 15 s. The kernel answers for a process that is only slow.
-var watchKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}
+// watchKeepAlive finds a machine that has lost its power within a minute. The kernel answers for a process that is only slow, but
+// a congested network has dropped all probes for 15 s.
+var watchKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 55}
 
 // machineError is the error with which a share ends because of another machine.
 type machineError struct{ text string }
