@@ -504,6 +504,7 @@ Decisions:
 - [The swarm, and the oracle of T19](decisions/swarm.md)
 - [An independent check of the promises](decisions/promise-check.md)
 - [The last checks](measurements/last-checks.md)
+- [Independent checks of answers, floor control, links, overload and reach](measurements/independent-checks.md)
 
 Bugs:
 

@@ -61,6 +61,8 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "teacher-behind-policer.yaml", metric: "teacher_video_on_time"},
 		{bugID: "K131", path: directory + "only-an-unlisted-relay-reaches-a-core.yaml", metric: "path_recovery_violations"},
 		{bugID: "K142", path: directory + "drift-after-a-broken-blackout.yaml", metric: "voice_drift_p99"},
+		{bugID: "K450", path: directory + "teacher-fails-over-in-long-stalls.yaml", metric: "repeated_teacher_failovers"},
+		{bugID: "K451", path: directory + "video-freezes-in-long-stalls.yaml", metric: "teacher_video_frozen"},
 	} {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
 			t.Parallel()
