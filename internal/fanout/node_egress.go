@@ -29,9 +29,9 @@ func (e *nodeEgress) advance(now timeline.Instant) {
 		return
 	}
 	for _, child := range e.children {
-		hasVideo := child.Feed.IsActive() && child.Subscription.Video != 0
 		e.links = append(e.links, congestion.NodeLink{
-			Path: &child.Session.Path, HasVideo: hasVideo, IsLate: hasVideo && child.videoProgress.lateDuration >= minEgressLateDuration,
+			Path: &child.Session.Path, HasVideo: child.Feed.IsActive() && child.Subscription.Video != 0,
+			LacksParity: child.Session.TakeParityRefusal(),
 		})
 	}
 	e.control.FinishPeriod(now, e.links)

@@ -13,8 +13,6 @@ const (
 	maxVideoRepairDuration = 150 * time.Millisecond
 	// minVideoLateDuration outlasts the backlog of a new subscription or of a stall.
 	minVideoLateDuration = 300 * time.Millisecond
-	// minEgressLateDuration suffices if most other links of the sender lose packets too.
-	minEgressLateDuration = minVideoLateDuration / 3
 	// onTimeDivisor lets a link count as too narrow if its video is late for more than a fifth of the time.
 	onTimeDivisor = 4
 )

@@ -26,8 +26,8 @@ const (
 // NodeLink is the state of one link to a child node in a period of NodeEgress.
 type NodeLink struct {
 	Path *Estimator
-	// IsLate is set if the link's video is not repaired in time.
-	HasVideo, IsLate bool
+	// LacksParity is set if the link's repairs have exceeded their allowance.
+	HasVideo, LacksParity bool
 }
 
 // NodeEgress bounds the sum of a sender's links to other nodes while its interface is full. Those links are few and carry whole
@@ -54,11 +54,11 @@ func (g *NodeEgress) AddLink(now timeline.Instant, path *Estimator) { path.setOw
 
 // FinishPeriod takes the feedback of all links, and sets their bounds.
 //
-// Marks on most links show that the fault is the sender's, but random loss causes those too. It is repaired in time, so only late video
-// starts a limit. While the budget grows again, the marks suffice.
+// Marks on most links show that the fault is the sender's, but random loss causes those too. Its repairs stay within their allowance,
+// whereas at a full interface they cause more loss, so only a lack of parity starts a limit. While the budget grows again, the marks suffice.
 func (g *NodeEgress) FinishPeriod(now timeline.Instant, links []NodeLink) {
 	var total, withoutVideo Rate
-	knownCount, markedCount, videoCount, isLate := 0, 0, 0, false
+	knownCount, markedCount, videoCount, lacksParity := 0, 0, 0, false
 	for _, l := range links {
 		markRate, deliveredRate, isKnown := l.Path.takeMarks(now.Sub(g.periodStart))
 		if isKnown {
@@ -72,13 +72,13 @@ func (g *NodeEgress) FinishPeriod(now timeline.Instant, links []NodeLink) {
 		} else {
 			withoutVideo += deliveredRate
 		}
-		total, isLate = total+deliveredRate, isLate || l.IsLate
+		total, lacksParity = total+deliveredRate, lacksParity || l.LacksParity
 	}
 	age := now.Sub(g.limitedAt)
 	// The losses of an outage are all reported at its end, so one marked period is no evidence.
 	wasMarked := g.isMarked
 	g.isMarked = 2*markedCount > knownCount
-	if wasMarked && g.isMarked && (isLate || g.budget > 0 && age > egressHoldTime) && (g.budget == 0 || age > egressSettleTime) {
+	if wasMarked && g.isMarked && (lacksParity || g.budget > 0 && age > egressHoldTime) && (g.budget == 0 || age > egressSettleTime) {
 		g.budget, g.limitedAt, age = egressShare*max(total, g.deliveredRate), now, 0
 	}
 	g.periodStart, g.deliveredRate, g.bound = now, total, 0
