@@ -255,7 +255,12 @@ func (f *Feed) queueSlideKeys(ids []class.SlideID) bool {
 
 func (f *Feed) getSlideRate(now timeline.Instant, isShown bool) congestion.Rate {
 	budget, isOverloaded := f.session.GetVideoBudget(now), f.session.IsHostOverloaded()
-	minRate := max(f.getReservedSlideRate(budget)*congestion.Rate(1-budget.LossRate), minPrefetchRate)
+	reserved := f.getReservedSlideRate(budget)
+	if !isShown && !f.choice.IsBaseOnly {
+		// The lowest layer continues although its budget is too small, and a slide that is not shown yet must not freeze it.
+		reserved = min(reserved, budget.Rate-congestion.GetVideoCost(budget.LossRate)*f.buffer.GetVideoRate(f.choice.Tracks&teacherVideo))
+	}
+	minRate := max(reserved*congestion.Rate(1-budget.LossRate), minPrefetchRate)
 	switch {
 	case !isShown && isOverloaded:
 		return overloadedPrefetchRate
