@@ -2,27 +2,24 @@ package sim_test
 
 import (
 	"errors"
-	"fmt"
+	"strings"
 	"testing"
 
+	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/knownbug"
-	"zuhra.academy/classroom/internal/harness/sim"
 )
 
+// One speaker's link decides a seed's share of late audio, so the shares are judged on a pool of seeds.
 func TestNarrowJoinerLoadsALargePageBesideSpeakers(t *testing.T) {
 	t.Parallel()
 	const pageMetric = "lost_events"
-	plan := loadPlan(t, "testdata/late-join-large-page.yaml")
-	result := runPlan(t, plan, sim.Options{})
 	var err error
-	for _, c := range result.Evaluate(plan) {
-		failure := fmt.Errorf("%s = %v, expected %s %v", c.Metric, c.Value, c.Comparison, c.Limit)
-		switch {
-		case !c.HasFailed():
-		case c.Metric == pageMetric:
-			err = errors.Join(err, failure)
-		default:
-			t.Error(failure)
+	loaded := loadPlan(t, "testdata/late-join-large-page.yaml").Scenario
+	for _, miss := range listSuiteMisses(t, *loaded, func(c check.Check) bool { return c.HasFailed() || !c.PerRun && missesLimit(c) }) {
+		if strings.Contains(miss, pageMetric) {
+			err = errors.Join(err, errors.New(miss))
+		} else {
+			t.Error(miss)
 		}
 	}
 	knownbug.ExpectFailure(t, "K48", err)
