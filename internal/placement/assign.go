@@ -22,6 +22,12 @@ type ranking struct {
 	regions [][]rankedRelay
 }
 
+// classRankings holds the two rankings of a class. Its first viewers go to hubs, so a small class needs no edge, and only two
+// relays carry it. Later viewers go to edges, because an overloaded hub delays its whole region.
+type classRankings struct {
+	hubsFirst, edgesFirst ranking
+}
+
 type relayFilter func(rankedRelay) bool
 
 // AssignRelays returns the relays of a new viewer: active, standby, then further candidates, which
@@ -29,7 +35,8 @@ type relayFilter func(rankedRelay) bool
 // its live relays are full and another is not. If no relay at all has reported, all count as live,
 // because the fault is then more likely the caller's.
 func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string, session uint64) []link.NodeID {
-	ranked, isAny := b.rankRelays(id), func(rankedRelay) bool { return true }
+	ranked, standbyRelayCount := b.selectRanking(id)
+	isAny := func(rankedRelay) bool { return true }
 	isUsable := func(r rankedRelay) bool { return r.load.isLive(now) && !r.load.IsDraining }
 	if !slices.ContainsFunc(ranked.all, isUsable) {
 		isUsable = isAny
@@ -61,7 +68,7 @@ func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string
 		}
 		isIndependent := findIndependenceFilter(ranked.all, active, isListed)
 		sides := [2][]link.NodeID{takePool(ranked.regions[active.regionIndex], isListed), takePool(ranked.all, isIndependent)}
-		hasMore := len(relays) > 1 || appendRelay(b.takeStandbyPool(ranked.all, isIndependent))
+		hasMore := len(relays) > 1 || appendRelay(b.takeStandbyPool(ranked.all, isIndependent, standbyRelayCount))
 		for hasMore && len(relays) < maxRelayCount {
 			hasMore = appendRelay(sides[len(relays)%2]) || appendRelay(takePool(ranked.all, isListed))
 		}
@@ -101,13 +108,14 @@ func findIndependenceFilter(ranked []rankedRelay, active rankedRelay, isListed r
 
 // takeStandbyPool passes over the relays that several large classes rank first, whose standbys would
 // overload them at the loss of a region.
-func (b *Balancer) takeStandbyPool(ranked []rankedRelay, isIndependent relayFilter) []link.NodeID {
+func (b *Balancer) takeStandbyPool(ranked []rankedRelay, isIndependent relayFilter, maxSize int) []link.NodeID {
 	bound := max(packedStandbysPerWorker, maxStandbyImbalance*float64(b.standbyCount)/float64(b.workerCount))
 	hasRoom := func(r rankedRelay) bool { return isIndependent(r) && !b.isFull(r) }
 	isWithinBound := func(r rankedRelay) bool {
 		return float64(r.load.StandbyCount) < bound*float64(max(1, r.WorkerCount)) && hasRoom(r)
 	}
-	return takePool(ranked, isWithinBound, hasRoom, isIndependent)
+	pool := takePool(ranked, isWithinBound, hasRoom, isIndependent)
+	return pool[:min(len(pool), maxSize)]
 }
 
 // isFull projects the relay's utilization with its recent assignments, and with the audio of the
@@ -122,15 +130,40 @@ func (b *Balancer) isFull(relay rankedRelay) bool {
 		added/float64(max(load.ViewerCount, minSampleCount*max(1, relay.WorkerCount)))) >= maxUtilization
 }
 
-// rankRelays puts hubs last, because an overloaded hub delays its whole region.
-func (b *Balancer) rankRelays(id class.ID) *ranking {
-	if ranked := b.rankings[id]; ranked != nil {
-		return ranked
+// selectRanking counts a new viewer of the class id. It returns that viewer's ranking, and the number of relays over which the
+// standbys spread by now. Each of those has to receive the class, so there is one for every SmallAudienceSize viewers.
+func (b *Balancer) selectRanking(id class.ID) (ranked *ranking, standbyRelayCount int) {
+	rankings := b.rankings[id]
+	if rankings == nil {
+		if len(b.rankings) == maxRankingCount {
+			clear(b.rankings)
+		}
+		rankings = &classRankings{hubsFirst: b.rankRelays(id, true), edgesFirst: b.rankRelays(id, false)}
+		b.rankings[id] = rankings
 	}
-	ranked := &ranking{all: make([]rankedRelay, 0, len(b.topology.Relays)), regions: make([][]rankedRelay, len(b.regions))}
+	if len(b.assignedCounts) == maxCountedClassCount {
+		clear(b.assignedCounts)
+	}
+	b.assignedCounts[id]++
+	switch count := b.assignedCounts[id]; {
+	case count <= b.SmallAudienceSize:
+		return &rankings.hubsFirst, 1
+	case count > b.SmallAudienceSize*standbyPoolSize:
+		return &rankings.edgesFirst, standbyPoolSize
+	default:
+		return &rankings.edgesFirst, 1 + (count-1)/b.SmallAudienceSize
+	}
+}
+
+func (b *Balancer) rankRelays(id class.ID, hasHubsFirst bool) ranking {
+	ranked := ranking{all: make([]rankedRelay, 0, len(b.topology.Relays)), regions: make([][]rankedRelay, len(b.regions))}
 	for index, region := range b.regions {
 		hubs, edges := b.topology.splitRegion(id, region)
-		for _, relay := range slices.Concat(edges, hubs) {
+		relays := slices.Concat(edges, hubs)
+		if hasHubsFirst {
+			relays = slices.Concat(hubs, edges)
+		}
+		for _, relay := range relays {
 			ranked.regions[index] = append(ranked.regions[index], rankedRelay{relay, b.loads[relay.ID], index})
 		}
 	}
@@ -141,10 +174,6 @@ func (b *Balancer) rankRelays(id class.ID) *ranking {
 			}
 		}
 	}
-	if len(b.rankings) == maxRankingCount {
-		clear(b.rankings)
-	}
-	b.rankings[id] = ranked
 	return ranked
 }
 

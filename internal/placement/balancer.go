@@ -37,10 +37,12 @@ const (
 	// standbyPoolSize bounds the relays that carry a class only for standbys. The viewers of a failed
 	// relay move to this many relays.
 	standbyPoolSize = 16
+	// DefaultSmallAudienceSize is the initial Balancer.SmallAudienceSize. So few viewers add little to a hub's load.
+	DefaultSmallAudienceSize = 32
 	// maxRelayCount is the length of a viewer's list: active, standby and further candidates.
 	maxRelayCount = 9
-	// maxRankingCount bounds the cache of rankings, which is not told when a class ends.
-	maxRankingCount = 1024
+	// These bound the cache of rankings and the counts of viewers, which are not told when a class ends.
+	maxRankingCount, maxCountedClassCount = 1024, 1 << 16
 )
 
 type relayLoad struct {
@@ -55,18 +57,26 @@ type relayLoad struct {
 
 // Balancer assigns viewers to relays by their reported load. It is not safe for concurrent use.
 type Balancer struct {
+	// SmallAudienceSize is the number of a class's first viewers who share one active relay and one standby, which are both hubs.
+	SmallAudienceSize int
+
 	topology *Topology
 	regions  []string
 	loads    map[link.NodeID]*relayLoad
 	// standbyCount and workerCount are sums over the relays.
 	standbyCount, workerCount int
 	// rankings caches rankRelays, which depends only on the topology.
-	rankings map[class.ID]*ranking
+	rankings map[class.ID]*classRankings
+	// assignedCounts has the number of viewers that each class has had from this balancer and its predecessors.
+	assignedCounts map[class.ID]int
 }
 
 // NewBalancer returns a Balancer that has no reports. topology has at least one relay.
 func NewBalancer(topology *Topology) *Balancer {
-	b := &Balancer{topology: topology, loads: make(map[link.NodeID]*relayLoad), rankings: make(map[class.ID]*ranking)}
+	b := &Balancer{
+		SmallAudienceSize: DefaultSmallAudienceSize, topology: topology, loads: make(map[link.NodeID]*relayLoad),
+		rankings: make(map[class.ID]*classRankings), assignedCounts: make(map[class.ID]int),
+	}
 	for _, relay := range topology.Relays {
 		b.loads[relay.ID] = &relayLoad{}
 		b.workerCount += max(1, relay.WorkerCount)
@@ -78,6 +88,7 @@ func NewBalancer(topology *Topology) *Balancer {
 // WithTopology returns a Balancer for topology that has b's reports of the relays in both.
 func (b *Balancer) WithTopology(topology *Topology) *Balancer {
 	next := NewBalancer(topology)
+	next.SmallAudienceSize, next.assignedCounts = b.SmallAudienceSize, b.assignedCounts
 	for _, relay := range topology.Relays {
 		if load := b.loads[relay.ID]; load != nil {
 			next.loads[relay.ID] = load

@@ -92,21 +92,38 @@ func TestGetParentsBuildsTwoLevelTree(t *testing.T) {
 	}
 }
 
-func TestSmallClassUsesOneRelayAndSpreadsStandbys(t *testing.T) {
+func TestClassUsesMoreRelaysAsItsAudienceGrows(t *testing.T) {
+	const classID = 7
 	topology, nodes := newTopology(6, 50)
-	balancer := NewBalancer(topology)
-	actives, standbys := make(map[link.NodeID]int), make(map[link.NodeID]int)
-	for session := range uint64(packedViewersPerWorker) {
-		relays := balancer.AssignRelays(1, 7, "r2", session)
-		if nodes[relays[0]].Region != "r2" || nodes[relays[1]].Region == "r2" ||
-			len(slices.Compact(slices.Sorted(slices.Values(relays)))) != maxRelayCount {
-			t.Fatalf("relays = %v, expected %d distinct ones, the first in r2 and the second elsewhere", relays, maxRelayCount)
+	balancer, route := NewBalancer(topology), link.ClassRoute{ID: classID, Cores: link.Cores{1, 2}}
+	actives, standbys, session := make(map[link.NodeID]int), make(map[link.NodeID]int), uint64(0)
+	joinUntil := func(viewerCount uint64) {
+		for ; session < viewerCount; session++ {
+			relays := balancer.AssignRelays(1, classID, "r2", session)
+			if nodes[relays[0]].Region != "r2" || nodes[relays[1]].Region == "r2" ||
+				len(slices.Compact(slices.Sorted(slices.Values(relays)))) != maxRelayCount {
+				t.Fatalf("relays = %v, expected %d distinct ones, the first in r2 and the second elsewhere", relays, maxRelayCount)
+			}
+			actives[relays[0]]++
+			standbys[relays[1]]++
 		}
-		actives[relays[0]]++
-		standbys[relays[1]]++
 	}
-	if len(actives) != 1 || len(standbys) != standbyPoolSize {
-		t.Errorf("actives = %v, standbys = %v, expected 1 and %d relays", actives, standbys, standbyPoolSize)
+	isEdge := func(relay link.NodeID) bool { return topology.GetParents(relay, route)[0] != route.Cores[0] }
+	joinUntil(DefaultSmallAudienceSize)
+	used := slices.AppendSeq(slices.Collect(maps.Keys(actives)), maps.Keys(standbys))
+	if len(used) != 2 || slices.ContainsFunc(used, isEdge) {
+		t.Errorf("actives = %v, standbys = %v, expected one hub for each", actives, standbys)
+	}
+	clear(actives)
+	joinUntil(DefaultSmallAudienceSize + packedViewersPerWorker)
+	if used = slices.Collect(maps.Keys(actives)); len(used) != 1 || !isEdge(used[0]) {
+		t.Errorf("the next %d viewers have the actives %v, expected one edge", packedViewersPerWorker, actives)
+	}
+	joinUntil(DefaultSmallAudienceSize * standbyPoolSize)
+	clear(standbys)
+	joinUntil(DefaultSmallAudienceSize*standbyPoolSize + packedViewersPerWorker)
+	if len(standbys) != standbyPoolSize {
+		t.Errorf("the last viewers have the standbys %v, expected %d relays", standbys, standbyPoolSize)
 	}
 }
 

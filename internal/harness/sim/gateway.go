@@ -32,6 +32,9 @@ type gateway struct {
 
 func (c *cluster) startGateway(host *kernel.Host) *gateway {
 	g := &gateway{host: host, balancer: placement.NewBalancer(c.topology)}
+	// A few simulated viewers stand for a large class, so most of them go to edges, which the faults would otherwise never affect.
+	classSize := c.plan.Scenario.GetViewerCount() / len(c.plan.Classes)
+	g.balancer.SmallAudienceSize = min(placement.DefaultSmallAudienceSize, classSize/(4*len(c.plan.Scenario.Cluster.Regions)))
 	g.directory = reroute.NewMonitor(floorclient.NewDirectory(c.floor, host.GetMesh(), c.random.Uint64()), host.GetMesh(),
 		func() (*placement.Topology, []placement.Node) { return g.balancer.GetLayout(host.GetInstant()) })
 	g.directory.SignChange = func(route link.ClassRoute, change link.CoreChange) string {
