@@ -141,6 +141,9 @@ func (w *watch) handleUpdate(now timeline.Instant, update *floor.Update) {
 	}
 }
 
+// hasPendingNonStroke reports whether an event other than a stroke lacks its final stamp.
+func (w *watch) hasPendingNonStroke() bool { return w.finalIndex < w.lastNonStroke }
+
 // appendDueReports needs no deadline of its own: a watch causes an Advance every probeInterval.
 func (w *watch) appendDueReports(now timeline.Instant, due []floor.StampReport) []floor.StampReport {
 	if now < w.reportAt {

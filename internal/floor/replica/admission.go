@@ -123,7 +123,7 @@ func (g *group) admitBatches(now timeline.Instant) timeline.Instant {
 		if isBacklog && len(others) > 0 {
 			batch.roundInterval = min(batch.roundInterval, tickInterval/2)
 		}
-		batch.entry = g.addProposal(now, batch.sender, batch.roundInterval, batch.proposal)
+		batch.entry = g.addProposal(now, batch.sender, batch.roundInterval, batch.roundInterval == 0, batch.proposal)
 		a.proposed, a.proposedSize = append(a.proposed, batch), a.proposedSize+batch.getSize()
 		a.workEnd = a.workEnd.Add(time.Duration(float64(batch.getSize()) / rate * float64(time.Second)))
 	}

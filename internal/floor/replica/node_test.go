@@ -62,6 +62,36 @@ func TestStrokesOfAWritingTeacherShareRoundsWithStampsAndHeartbeats(t *testing.T
 	}
 }
 
+func TestStrokesOfSeveralClassesShareRoundsAndKeepTheirOrder(t *testing.T) {
+	const classCount, strokeCount, strokeInterval = 10, 200, 5 * time.Millisecond
+	c := newTestCluster(t, 1, 3, 0)
+	var teachers []*person
+	for index := range class.ID(classCount) {
+		teachers = append(teachers, c.addPerson(link.RoleTeacher, "teacher", c.cores[0]))
+		teachers[index].identity.Class.ID += index
+	}
+	leader, roundCount := c.nodes[c.findLeader()].groups[0], 0
+	for index := range uint64(strokeCount) {
+		teachers[index%classCount].submitRequest(newDraw(index + 1))
+		for range strokeInterval / time.Millisecond {
+			lastIndex := leader.lastPosition.Index
+			if c.kernel.RunFor(time.Millisecond); leader.lastPosition.Index > lastIndex {
+				roundCount++
+			}
+		}
+	}
+	if roundCount > strokeCount/2 {
+		t.Errorf("%d strokes took %d rounds, expected at most %d", strokeCount, roundCount, strokeCount/2)
+	}
+	stroke := teachers[0].submitRequest(newDraw(strokeCount + 1))
+	c.kernel.RunFor(time.Millisecond)
+	invitation := teachers[0].requireAccepted(newInvite("student"))
+	maxLatency := 2*(raftRound+syncLatency) + time.Millisecond
+	if !stroke.isCompleted || stroke.answer.Index >= invitation.answer.Index || invitation.latency > maxLatency {
+		t.Errorf("the stroke has the answer %+v, and the next invitation %+v after %v", stroke.answer, invitation.answer, invitation.latency)
+	}
+}
+
 func TestNothingIsAnsweredBeforeMajorityHasSynced(t *testing.T) {
 	const slowSync = 700 * time.Millisecond
 	c := newTestCluster(t, 3, 3, 0)

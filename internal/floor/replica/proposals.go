@@ -18,7 +18,7 @@ const maxHeldSize = 32 << 10
 // proposalQueue holds the entries of a leader's next Raft round. A round costs each replica a sync and several wake-ups, however many
 // entries it has (journal/decisions/fixed-costs.md).
 type proposalQueue struct {
-	// The first urgentCount of entries could not wait. They precede the others, so that the state machine answers them first.
+	// The first urgentCount of entries are urgent. They precede the others, so that the state machine answers them first.
 	entries     []*raftpb.Entry
 	urgentCount int
 	size        int
@@ -39,7 +39,8 @@ func (g *group) handleProposal(now timeline.Instant, from link.Address, kind flo
 			return
 		}
 	}
-	g.addProposal(now, from, getRoundInterval(kind), proposal)
+	// A client's unnumbered requests can depend on each other, so a paced one keeps its position among the urgent ones.
+	g.addProposal(now, from, getRoundInterval(kind), kind != floor.MessageDeferredProposal, proposal)
 }
 
 // getRoundInterval returns the time after the last Raft round until which a proposal of kind may wait.
@@ -55,23 +56,23 @@ func getRoundInterval(kind floor.MessageKind) time.Duration {
 }
 
 // addProposal queues the entry of a leader's proposal with its Conditions, and returns the entry's data.
-func (g *group) addProposal(now timeline.Instant, from link.Address, roundInterval time.Duration, proposal []byte) []byte {
+func (g *group) addProposal(now timeline.Instant, from link.Address, roundInterval time.Duration, isUrgent bool, proposal []byte) []byte {
 	conditions := g.capacity.getGroupConditions(now)
 	if from.Node != g.node.config.Self {
 		conditions.LogEpoch = floor.GetLogEpoch(g.hardState.GetTerm())
 	}
-	return g.proposals.addEntry(from, roundInterval, floor.AppendConditions(slices.Clip(proposal), conditions))
+	return g.proposals.addEntry(from, roundInterval, isUrgent, floor.AppendConditions(slices.Clip(proposal), conditions))
 }
 
 // queueProposal queues an entry without Conditions, which does not wait.
 func (g *group) queueProposal(from link.Address, proposal []byte) {
-	g.proposals.addEntry(from, 0, proposal)
+	g.proposals.addEntry(from, 0, true, proposal)
 }
 
-func (q *proposalQueue) addEntry(from link.Address, roundInterval time.Duration, proposal []byte) []byte {
+func (q *proposalQueue) addEntry(from link.Address, roundInterval time.Duration, isUrgent bool, proposal []byte) []byte {
 	data := binary.BigEndian.AppendUint16(make([]byte, 0, entryHeaderSize+len(proposal)), uint16(from.Node))
 	data = append(append(data, from.Port), proposal...)
-	if roundInterval == 0 {
+	if isUrgent {
 		q.entries, q.urgentCount = slices.Insert(q.entries, q.urgentCount, &raftpb.Entry{Data: data}), q.urgentCount+1
 	} else {
 		q.entries = append(q.entries, &raftpb.Entry{Data: data})
