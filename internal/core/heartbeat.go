@@ -52,6 +52,7 @@ func (s *pathState) recordFrame(frame *wire.Frame) {
 
 func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.ClassTime) {
 	h.updateCompleteness(now, classNow)
+	h.updatePeerLinks(now)
 	if h.hasLostInput(now) {
 		return
 	}
@@ -67,7 +68,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		MissesCore: summary.livePeerCount < len(h.peers), RefusesPromotions: summary.refusesPromotions,
 		LacksRelays: h.upstream.Attestations[wire.AttestationCores].Version > 0 && !h.channel.HasLiveRelay(now),
 	}
-	heartbeat.LosesPackets = h.upstream.LosesPacketsFromEveryParent(now)
+	heartbeat.LosesPackets, heartbeat.SplitsStage = h.upstream.LosesPacketsFromEveryParent(now), h.splitsStage()
 	if p := h.findTeacherPeer(now); p != nil {
 		heartbeat.DelaysVideo = p.GetHeartbeat().DelaysVideo
 	}

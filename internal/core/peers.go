@@ -14,7 +14,11 @@ import (
 const (
 	// peerTimeout is the heartbeat age at which a peer counts as failed.
 	peerTimeout = 150 * time.Millisecond
+	// steadyDelay outlasts the intervals between repeated stalls, each of which would make the spare core fetch the keyframes again.
+	steadyDelay = 2 * time.Second
 )
+
+var peerDemand = stream.Demand{Active: true, Video: wire.AllVideo, Delay: stream.MaxAudioAge}
 
 // peer is the subscription to another core of the class.
 type peer struct {
@@ -57,12 +61,47 @@ func (h *hostedClass) updatePeers(now timeline.Instant) {
 	}
 }
 
+// splitsStage returns wire.Heartbeat.SplitsStage.
+func (h *hostedClass) splitsStage() bool {
+	return h.findTeacher() == nil && slices.ContainsFunc(h.people, (*person).carriesMedia)
+}
+
+// arePeersSteady reports whether the cores only back each other up. Each of them then hears the others and reaches floor control, and
+// the whole stage is at one of them. So neither a voice on stage nor a stamp depends on what they exchange, and they can batch it.
+func (h *hostedClass) arePeersSteady(now timeline.Instant) bool {
+	for index := range h.peers {
+		p := &h.peers[index]
+		if heartbeat := p.GetHeartbeat(); !p.IsDelivering(now, inputTimeout) || heartbeat.MissesCore || !heartbeat.HasQuorum ||
+			heartbeat.SplitsStage {
+			return false
+		}
+	}
+	return !h.splitsStage() && h.core.floor.ReachesQuorum(now, h.route)
+}
+
+// updatePeerLinks reduces the traffic between steady cores. The spare core, which no child uses, then takes no video either. It gets
+// the cached keyframes with its first child, or as soon as a core fails.
+func (h *hostedClass) updatePeerLinks(now timeline.Instant) {
+	if !h.arePeersSteady(now) {
+		h.unsteadyAt = now
+	}
+	h.isSteady = now.Sub(h.unsteadyAt) >= steadyDelay
+	h.channel.SetPeerPacing(h.isSteady)
+	demand := peerDemand
+	if h.isSteady && !h.channel.HasActiveChild() {
+		demand.Video = 0
+	}
+	for _, p := range h.peers {
+		p.SetDemand(demand)
+	}
+}
+
 func (h *hostedClass) dialPeers() {
 	h.peers = []peer{}
 	for _, node := range h.route.Cores.GetNodes() {
 		if node != h.core.config.Self {
 			source := h.upstream.AddSource(link.Address{Node: node}, stream.Policy{IsProvisioned: true})
-			source.SetDemand(stream.Demand{Active: true, Video: wire.AllVideo, Delay: stream.MaxAudioAge})
+			source.SetDemand(peerDemand)
 			h.peers = append(h.peers, peer{Source: source})
 		}
 	}

@@ -57,9 +57,17 @@ func (s *backlogStore) storeFrame(frame core.StoredFrame) {
 	if len(s.pending) < maxPendingFrameCount {
 		s.pending = append(s.pending, frame)
 	}
-	select {
-	case s.wake <- struct{}{}:
-	default:
+}
+
+// startWrite implements core.Config.WriteStoredFrames.
+func (s *backlogStore) startWrite() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.pending) > 0 {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -119,7 +127,7 @@ func (s *backlogStore) loadFile(entry fs.DirEntry) (stored []core.StoredFrame) {
 	return stored
 }
 
-// writeFrames appends each frame on arrival, so that it survives the end of the process. No write waits for a sync.
+// writeFrames appends the frames at each startWrite, so that they survive the end of the process. No write waits for a sync.
 func (s *backlogStore) writeFrames(ctx context.Context) {
 	var maintenance errgroup.Group
 	maintenance.SetLimit(1)

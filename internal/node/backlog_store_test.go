@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,4 +60,29 @@ func TestStoredBacklogSurvivesDowntimeAndThenExpires(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestQueuedFramesAreWrittenAtStartWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newBacklogStore(t.TempDir(), slog.New(slog.DiscardHandler))
+		var run sync.WaitGroup
+		t.Cleanup(run.Wait)
+		run.Go(func() { store.writeFrames(t.Context()) })
+		countWrittenFrames := func() (count int) {
+			synctest.Wait()
+			paths, _ := filepath.Glob(filepath.Join(store.directory, "*"))
+			for _, path := range paths {
+				data, _ := os.ReadFile(path)
+				count += len(recording.DecodeFragments(data))
+			}
+			return count
+		}
+		store.storeFrame(backlogFrame)
+		store.storeFrame(backlogFrame)
+		countBefore := countWrittenFrames()
+		store.startWrite()
+		if countAfter := countWrittenFrames(); countBefore != 0 || countAfter != 2 {
+			t.Errorf("the files have %d frames before startWrite and %d after it, expected 0 and 2", countBefore, countAfter)
+		}
+	})
 }

@@ -186,7 +186,7 @@ func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, h
 	c.heartbeat, c.heartbeatExpiry = c.parents.mergeHeartbeat(now, heartbeat), now.Add(2*lateAge)
 	c.heartbeat.LosesPackets = c.upstream.LosesPacketsFromEveryParent(now)
 	c.heartbeat.HasQuorum = c.heartbeat.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
-	c.heartbeat.RefusesPromotions = false
+	c.heartbeat.RefusesPromotions, c.heartbeat.SplitsStage = false, false
 	c.channel.SetHeartbeat(&c.heartbeat)
 }
 

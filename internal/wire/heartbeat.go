@@ -40,6 +40,8 @@ type Heartbeat struct {
 	HopCount uint8
 	// HasChildren is set by a core that serves anyone but the other cores.
 	HasChildren bool
+	// SplitsStage is set by a core that lacks the teacher and is the primary core of a speaker.
+	SplitsStage bool
 	// LacksRelays is set by a core that sends the class to no relay, if a core of the class has been replaced.
 	LacksRelays bool
 	// LosesPackets is set by a node that loses packets from every node that it subscribes to.
@@ -102,7 +104,7 @@ const MaxAudioAge = time.Second
 
 const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 
-// extendedReach in the path's byte says that a second byte has the Reach and five flags, and that TeacherSession follows.
+// extendedReach in the path's byte says that a second byte has the Reach and six flags, and that TeacherSession follows.
 const extendedReach, lacksRelaysShift = 3, 2
 
 // AppendHeartbeat appends a ChunkHeartbeat.
@@ -114,9 +116,9 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
 	flags |= h.HopCount << hopCountShift
-	extension := packFlags(h.LacksRelays, h.AwaitsEpoch, h.LosesPackets, h.DelaysVideo, h.RefusesPromotions) << lacksRelaysShift
+	extension := packFlags(h.LacksRelays, h.AwaitsEpoch, h.LosesPackets, h.DelaysVideo, h.RefusesPromotions, h.SplitsStage)
 	if extension != 0 || h.TeacherSession != 0 {
-		extension |= byte(h.Reach)
+		extension = extension<<lacksRelaysShift | byte(h.Reach)
 		return codec.AppendUint(append(dst, extendedReach<<reachShift|flags, extension), h.TeacherSession)
 	}
 	return append(dst, byte(h.Reach)<<reachShift|flags)
@@ -148,7 +150,7 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 		heartbeat.Reach, heartbeat.LacksRelays = Reach(extension&reachMask), extension>>lacksRelaysShift&1 != 0
 		heartbeat.AwaitsEpoch = extension>>lacksRelaysShift&2 != 0
 		heartbeat.LosesPackets, heartbeat.DelaysVideo = extension>>lacksRelaysShift&4 != 0, extension>>lacksRelaysShift&8 != 0
-		heartbeat.RefusesPromotions = extension>>lacksRelaysShift&16 != 0
+		heartbeat.RefusesPromotions, heartbeat.SplitsStage = extension>>lacksRelaysShift&16 != 0, extension>>lacksRelaysShift&32 != 0
 		heartbeat.TeacherSession = r.ReadUint(math.MaxUint64)
 	}
 	if heartbeat.Reach > ReachCores {

@@ -39,6 +39,7 @@ var (
 		{Kind: ChunkReport, Report: Report{ClockOffset: maxTime * time.Microsecond, CapacityKbps: math.MaxUint32, EssentialKbps: 1}},
 		{Kind: ChunkReport, Report: Report{ClockLagMilliseconds: math.MaxUint16, IsPoliced: true, IsShared: true, PrefixKbps: 300}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, RefusesPromotions: true}},
+		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, SplitsStage: true}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, TeacherAge: 4 * time.Millisecond}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Epoch: math.MaxUint32, Grants: Grants{6: 9}}}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, LacksRelays: true}},
