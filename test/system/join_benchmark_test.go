@@ -31,8 +31,9 @@ var (
 // BenchmarkJoinRequests sends one gateway a wave of students of a recorded class over HTTPS. It reports the gateway's CPU time for each
 // join, and the time from each planned start until the reply. The load generator reuses its connections, and each browser has its own.
 func BenchmarkJoinRequests(b *testing.B) {
-	b.Run("shared connections", func(b *testing.B) { runJoinWave(b, false) })
-	b.Run("own connections", func(b *testing.B) { runJoinWave(b, true) })
+	b.Run("shared connections", func(b *testing.B) { runJoinWave(b, *joinRate, false) })
+	// A handshake costs the gateway as much as a request.
+	b.Run("own connections", func(b *testing.B) { runJoinWave(b, *joinRate/2, true) })
 }
 
 // startJoinCluster returns a cluster whose first node is a gateway with HTTPS, and which has enough relays for a full list.
@@ -56,13 +57,13 @@ func startJoinCluster(b *testing.B) *localcluster.Cluster {
 	return cluster
 }
 
-func runJoinWave(b *testing.B, hasOwnConnections bool) {
+func runJoinWave(b *testing.B, rate int, hasOwnConnections bool) {
 	const className, maxSharedConnectionCount = "physics", 256
 	cluster := startJoinCluster(b)
 	requireValue(cluster.GetAdminClient().CreateClass(b.Context(),
 		api.CreateClassRequest{Name: className, Schedule: api.Schedule{IsRecorded: true}}))
 	fingerprint := auth.GetFingerprint(requireValue(auth.NewClientCertificate(time.Now())).Certificate[0])
-	bodies := make([][]byte, int(float64(*joinRate)*joinDuration.Seconds()))
+	bodies := make([][]byte, int(float64(rate)*joinDuration.Seconds()))
 	for index := range bodies {
 		token := requireValue(cluster.IssueToken(className, auth.RoleStudent, class.UserID(fmt.Sprint("student-", index)), "A Student"))
 		bodies[index] = requireValue(json.Marshal(api.Request{Token: token, Fingerprint: fingerprint}))
@@ -81,7 +82,7 @@ func runJoinWave(b *testing.B, hasOwnConnections bool) {
 	latencies := make([]time.Duration, len(bodies))
 	var requests sync.WaitGroup
 	for index, body := range bodies {
-		plannedAt := start.Add(time.Duration(index) * time.Second / time.Duration(*joinRate))
+		plannedAt := start.Add(time.Duration(index) * time.Second / time.Duration(rate))
 		time.Sleep(time.Until(plannedAt))
 		requests.Go(func() {
 			if err := sendJoinRequest(httpClient, url, body); err != nil {
