@@ -40,6 +40,8 @@ Decisions:
 - [Fewer sends between nodes](decisions/node-link-pacing.md)
 - [Wake-ups, and the collapse under overload](decisions/wake-ups.md)
 - [Fixed costs](decisions/fixed-costs.md)
+- [The cost of a small class](decisions/class-cost.md)
+- [The cost of a join](decisions/join-cost.md)
 - [Where the time goes in the peak evening](measurements/where-the-time-goes.md)
 - [The class of 250,000 on many machines](measurements/huge-class.md)
 - [The time of every other interface](measurements/interface-times.md)
