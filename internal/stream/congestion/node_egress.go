@@ -55,7 +55,8 @@ func (g *NodeEgress) AddLink(now timeline.Instant, path *Estimator) { path.setOw
 // FinishPeriod takes the feedback of all links, and sets their bounds.
 //
 // Marks on most links show that the fault is the sender's, but random loss causes those too. Its repairs stay within their allowance,
-// whereas at a full interface they cause more loss, so only a lack of parity starts a limit. While the budget grows again, the marks suffice.
+// whereas at a full interface they cause more loss, so only a lack of parity starts a limit. While the budget grows again, the
+// marks suffice.
 func (g *NodeEgress) FinishPeriod(now timeline.Instant, links []NodeLink) {
 	var total, withoutVideo Rate
 	knownCount, markedCount, videoCount, lacksParity := 0, 0, 0, false
