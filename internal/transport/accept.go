@@ -20,12 +20,11 @@ const activePasswordSuffix = "/active"
 // receiveOnListener finds the session of a packet on the server's port. The kernel picks a worker by
 // the packet's addresses, so after an address change it is often not the session's owner.
 func (l *Loop) receiveOnListener(kind packetType, packet *udp.Packet) {
-	if packet.IsStale {
-		// Late answers would only make the students ask again. The few others carry the class, and a closing alert ends some of the load.
-		if c := l.byAddress.findConnection(packet.Remote); c == nil || c.isStudent && (kind != packetDTLS || c.state != stateOpen) {
-			l.countDrop(DropStaleInput)
-			return
-		}
+	if packet.IsStale && l.byAddress.findConnection(packet.Remote) == nil {
+		// Only dialers are unbounded in number, and a late answer would make them ask again. The loss of a connected student's
+		// acknowledgements would cause repairs, and at last a new handshake.
+		l.countDrop(DropStaleInput)
+		return
 	}
 	if kind == packetSTUN {
 		l.receiveCheck(packet)
@@ -127,7 +126,6 @@ func (l *Loop) admitSession(username []byte, packet *udp.Packet) *connection {
 		loop: l, kind: kindAccepted, socket: l.listener,
 		username: string(username), password: password, holder: getHolder(&admission.Identity),
 		keyGeneration: admission.Identity.KeyGeneration, isPerson: admission.Identity.Role != link.RoleNode,
-		isStudent: admission.Identity.IsStudentDevice(),
 	}
 	owner := l.server.sessions.addSession(l.now, c)
 	switch owner {

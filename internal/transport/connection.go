@@ -61,8 +61,8 @@ type connection struct {
 	// credential is nil unless the peer is a node in another process.
 	credential *nodeCredential
 	// keyGeneration is that of the ticket if isPerson is set.
-	keyGeneration       uint32
-	isPerson, isStudent bool
+	keyGeneration uint32
+	isPerson      bool
 
 	// username is the STUN USERNAME, "ticket:client fragment".
 	username string

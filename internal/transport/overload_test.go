@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
@@ -23,22 +22,20 @@ func (p *stalePoller) Poll(deadline timeline.Instant, receive func(*udp.Packet))
 	})
 }
 
-func TestStaleInputLosesOnlyTheStudentsPackets(t *testing.T) {
+func TestStaleInputLosesOnlyThePacketsOfDialers(t *testing.T) {
 	poller := &stalePoller{Poller: newPoller(t, udp.Options{})}
 	server, client := startServer(t, ServerConfig{NewPoller: func() (udp.Poller, error) { return poller, nil }}), startClient(t)
 	student, _ := client.connectTo(t, server)
-	target, admission := server.issueTicket(getFingerprint(client.certificate))
-	admission.Identity.Role = link.RoleTeacher
-	server.tickets.Store(target.Ticket, admission)
-	client.dialTarget(target, DialConfig{})
-	teacher := client.events.expectEvent(t, eventOpen)
-	server.events.expectEvent(t, eventOpen)
 
 	poller.isStale.Store(true)
+	target, _ := server.issueTicket(getFingerprint(client.certificate))
+	client.dialTarget(target, DialConfig{})
+	waitUntil(t, "the dialer's check is dropped", func() bool { return server.GetStats().Drops[DropStaleInput] > 0 })
 	sendDatagrams(t, student, []byte("from the student"))
-	sendDatagrams(t, teacher, []byte("from the teacher"))
-	server.events.expectDatagram(t, []byte("from the teacher"))
-	waitUntil(t, "the drop is counted", func() bool { return server.GetStats().Drops[DropStaleInput] > 0 })
+	server.events.expectDatagram(t, []byte("from the student"))
+
+	poller.isStale.Store(false)
+	server.events.expectEvent(t, eventOpen)
 }
 
 func TestIdleLoopWhoseProcessUsesItsQuotaReportsNoIdleTime(t *testing.T) {

@@ -35,7 +35,7 @@ const (
 	DropBadSize
 	// DropInboxFull is a posted function, or a packet from another worker, that found the inbox full.
 	DropInboxFull
-	// DropStaleInput is a student's packet from a receive queue that has not drained for udp.MaxInputDelay.
+	// DropStaleInput is a packet from an unknown address, in a receive queue that has not drained for udp.MaxInputDelay.
 	DropStaleInput
 	// DropReasonCount is the number of reasons.
 	DropReasonCount

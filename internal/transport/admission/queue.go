@@ -158,14 +158,15 @@ func (q *Queue[Session]) getShare(priority Priority) float64 {
 		// Loops that share full CPUs can each claim only a part of them, which their own work indicates.
 		spareShare = min(spareShare, (1-q.idleShare)/contendedBusyDivisor)
 	}
-	if priority == PriorityMedia && q.Policy == link.RefuseStandbyHandshakes {
+	if q.Policy == link.RefuseStandbyHandshakes && priority == PriorityMedia {
 		// No video competes for the spare time, so handshakes take four fifths of it in place of two thirds.
 		spareShare *= 2
 	}
-	if priority == PriorityMedia {
-		return min(max(mediaIdleFactor*spareShare, minMediaShare), 1)
+	if q.Policy == link.RefuseHandshakes || priority == PriorityStandby {
+		// A loop that refuses dialers has no time for those that it has queued either.
+		return max(standbyIdleShare*spareShare, minStandbyShare)
 	}
-	return max(standbyIdleShare*spareShare, minStandbyShare)
+	return min(max(mediaIdleFactor*spareShare, minMediaShare), 1)
 }
 
 // GetLoad returns the measurements of a loop that shares its CPU with the handshakes.
