@@ -49,8 +49,10 @@ func (s *Session) ChooseMinimalTick(now timeline.Instant) time.Duration {
 		tick = wire.MinimalTick
 	}
 	s.trimQueues(now)
-	if age := s.GetUndeliveredAudioAge(now); age > 0 && !s.isPeerAbsent(now) {
-		return min(max(minimalRepairAge-age, minimalRepairTick), tick)
+	// Audio can be old when it is first sent, and its acknowledgement can wait at a late parent. Neither may keep the ticks short.
+	age, mayBeLost := s.GetUndeliveredAudioAge(now), tick == minimalLossyTick || !s.HasAckSince(s.flushedAt)
+	if age > 0 && mayBeLost && !s.isPeerAbsent(now) {
+		return min(max(minimalRepairAge-age, minimalRepairTick, s.Path.GetRoundTripTime()/2), tick)
 	}
 	return tick
 }

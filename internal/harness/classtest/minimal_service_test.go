@@ -90,7 +90,7 @@ func checkRefusal(t *testing.T, c *cluster, teacher *person, crowd []*person) {
 
 func TestMinimalServiceGivesNewStudentsOnBadLinksTheirAudio(t *testing.T) {
 	// These are the first seconds on the worst link of the reference mix. T1 applies to the mean of all bad links.
-	const maxMissedShare = 0.007
+	const maxMissedShare = 0.004
 	c, _, _ := startMinimalService(t)
 	badLink := netem.Params{Delay: 50 * time.Millisecond, LossRate: 0.4}
 	frameCount, missedCount := 0, 0
@@ -98,7 +98,9 @@ func TestMinimalServiceGivesNewStudentsOnBadLinksTheirAudio(t *testing.T) {
 	for index := range 20 {
 		config := participant.Config{Relays: []link.NodeID{firstRelay}}
 		student := c.joinWithConfig(link.RoleStudent, class.UserID(fmt.Sprint("bad-", index)), badLink, config)
-		c.waitUntil("the student plays", 10*time.Second, func() bool { return len(student.played) > 0 })
+		// T16 allows a lossy link 3 s for its join.
+		c.RunFor(3 * time.Second)
+		student.played = nil
 		c.RunFor(5 * time.Second)
 		count := int(student.played[len(student.played)-1].Sequence-student.played[0].Sequence) + 1
 		frameCount, missedCount = frameCount+count, missedCount+count-len(student.played)
