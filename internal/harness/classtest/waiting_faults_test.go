@@ -187,7 +187,17 @@ func TestWaitingStudentsOnLossyLinksGetEventsFromASlowerRelay(t *testing.T) {
 
 func TestWaitingStudentsOnBadLinksGetEventsInTime(t *testing.T) {
 	const maxDelay = 6 * time.Second
-	delay := measureLossyEventDelay(t, slowRelayCost.Multiply(0.5), 125, 0, 0.4)
+	// The longest run of losses varies, so the test takes that of three classes. At 40% loss, only every second class shows the bug.
+	var delays [3]time.Duration
+	t.Parallel()
+	t.Run("classes", func(t *testing.T) {
+		for index := range delays {
+			t.Run(fmt.Sprint(index), func(t *testing.T) {
+				delays[index] = measureLossyEventDelay(t, slowRelayCost.Multiply(0.5), 125+index, 0, 0.45)
+			})
+		}
+	})
+	delay := slices.Max(delays[:])
 	if delay >= maxDelay {
 		t.Errorf("an event was %v late, expected under %v", delay, maxDelay)
 	}
