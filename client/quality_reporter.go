@@ -90,6 +90,10 @@ func (r *qualityReporter) sendReports(ctx context.Context) {
 		receipt, err := r.sendReport(context.WithoutCancel(ctx), r.gateways[gatewayIndex%len(r.gateways)])
 		switch {
 		case isLast:
+			if err != nil {
+				// Nothing follows a second failure.
+				_, _ = r.sendReport(context.WithoutCancel(ctx), r.gateways[(gatewayIndex+1)%len(r.gateways)])
+			}
 			return
 		case err == nil:
 			interval, retry = time.Duration(receipt.NextReportSeconds)*time.Second, minReportRetry

@@ -49,6 +49,17 @@ test("a page backs off while no gateway answers, and then gives its minutes to o
   assert.ok(second !== undefined && second.minutes.length <= 2, "stored minutes are not sent again");
 });
 
+test("the last report goes to a second gateway if the first is down", async (t) => {
+  const { reporter, requests, advanceSeconds } = startPage(t, () => new Response("", { status: 502 }));
+  await advanceSeconds(2);
+  reporter.close();
+  await advanceSeconds(100);
+  assert.deepEqual(
+    requests.map(({ host }) => host),
+    ["first.test", "second.test"],
+  );
+});
+
 test("a large audience follows the gateway's interval, and spreads its last reports unless the page closes", async (t) => {
   t.mock.method(Math, "random", () => 0.5);
   const { reporter, requests, advanceSeconds, hidePage } = startPage(t, () =>

@@ -15,6 +15,7 @@ import (
 //	d PARTITION s STUDENT MINUTE SESSION               record
 //	d PARTITION g DIMENSION QUARTER LABEL              quarterSums
 //	u CLASS QUARTER                                    Usage
+//	o UNTIL                                            the start of an outage of the gateway
 //	x START                                            the end of a deleted range whose files have yet to be rewritten
 //
 // The retention and the deletion of a class remove whole partitions, and an erasure removes one range from each.
@@ -23,6 +24,7 @@ const (
 	keyPartition = 'p'
 	keyData      = 'd'
 	keyUsage     = 'u'
+	keyOutage    = 'o'
 	keyPurge     = 'x'
 
 	keyStudent = 's'

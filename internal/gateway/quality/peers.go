@@ -75,6 +75,7 @@ type reply struct {
 	Error string `cbor:",omitempty"`
 	// CompleteFrom is the Unix time before which the store may lack the requested kind of data.
 	CompleteFrom int64              `cbor:",omitempty"`
+	Outages      []outage           `cbor:",omitempty"`
 	Groups       map[string]*sums   `cbor:",omitempty"`
 	Series       []series           `cbor:",omitempty"`
 	Submissions  []submission       `cbor:",omitempty"`
@@ -195,6 +196,8 @@ func (s *Service) callGateways(ctx context.Context, gateways []*config.Node, r *
 	return replies
 }
 
+func formatUnixSeconds(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(time.RFC3339) }
+
 // describeGaps describes those of replies that may lack some of their subject, such as "records", since the time from.
 func describeGaps(replies []*reply, from time.Time, subject string) []string {
 	gaps := []string{}
@@ -206,10 +209,14 @@ func describeGaps(replies []*reply, from time.Time, subject string) []string {
 		} else if r.CompleteFrom > from.Add(clockTolerance).Unix() {
 			newerNames, completeFrom = append(newerNames, r.gatewayName), max(completeFrom, r.CompleteFrom)
 		}
+		if count := len(r.Outages); count > 0 {
+			gaps = append(gaps, fmt.Sprintf("%s was down between %s and %s, so students who left then may lack their last minutes.",
+				r.gatewayName, formatUnixSeconds(r.Outages[0].From), formatUnixSeconds(r.Outages[count-1].Until)))
+		}
 	}
 	if len(newerNames) > 0 {
 		gaps = append(gaps, fmt.Sprintf("The %s from before %s may be missing at %s.", subject,
-			time.Unix(completeFrom, 0).UTC().Format(time.RFC3339), strings.Join(newerNames, ", ")))
+			formatUnixSeconds(completeFrom), strings.Join(newerNames, ", ")))
 	}
 	return gaps
 }
@@ -229,6 +236,12 @@ func (s *Service) execute(ctx context.Context, r *request) *reply {
 func (s *Service) runOperation(ctx context.Context, st *store, r *request, result *reply) (err error) {
 	info := st.getInfo()
 	result.CompleteFrom = max(info.CreatedUnixSeconds, info.RecordsExpiredBefore.getTime().Unix())
+	if r.Operation == operationReadSeries || r.Operation == operationReadStudent {
+		result.Outages, err = st.listOutages(&r.Selection)
+	}
+	if err != nil {
+		return err
+	}
 	switch r.Operation {
 	case operationAdd:
 		return s.queueSubmission(ctx, r.Submission)

@@ -169,7 +169,7 @@ func (s *Service) Run(ctx context.Context) {
 	closed := make(chan error, 1)
 	go func() {
 		s.users.Wait()
-		closed <- errors.Join(s.flushUsage(st), st.database.Close())
+		closed <- errors.Join(s.flushUsage(st), st.recordUptime(s.config.GetTime(), false), st.database.Close())
 	}()
 	select {
 	case <-st.failed:
@@ -277,7 +277,7 @@ func (s *Service) maintainStore(ctx context.Context, st *store) {
 	var appliedDigest uint64
 	var expiredAt time.Time
 	for ticks := time.Tick(maintenanceInterval); ; {
-		s.recordResult("store the usage", s.flushUsage(st))
+		s.recordResult("store the usage", errors.Join(s.flushUsage(st), st.recordUptime(s.config.GetTime(), false)))
 		var digest uint64
 		if s.config.Tombstones.ReadTombstones(func(set *tombstone.Set) { digest = set.GetDigest() }); digest != appliedDigest {
 			err := errors.Join(st.applyTombstones(), st.purgeFiles(ctx))

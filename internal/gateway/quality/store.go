@@ -35,6 +35,8 @@ type storeInfo struct {
 	// RecordsExpiredBefore and UsageExpiredBefore are the ends of the newest periods from which data has been removed for its age.
 	RecordsExpiredBefore minute `cbor:"3,keyasint,omitempty"`
 	UsageExpiredBefore   minute `cbor:"4,keyasint,omitempty"`
+	// RunningUnixSeconds is the last time at which the gateway is known to have run.
+	RunningUnixSeconds int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Class describes the class of a record.
@@ -113,7 +115,10 @@ func (s *store) openDatabase(now time.Time) (err error) {
 	if err != nil {
 		return err
 	}
-	if err = s.loadDescriptions(now); err != nil {
+	if err = s.loadDescriptions(now); err == nil {
+		err = s.recordUptime(now, true)
+	}
+	if err != nil {
 		return errors.Join(err, s.database.Close())
 	}
 	return nil

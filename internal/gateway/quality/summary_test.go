@@ -178,7 +178,12 @@ func TestRecordsOfADeadGatewayAreAMarkedGap(t *testing.T) {
 	f.requireReport(2, reporter, f.newReport(api.QualityMeasurement{}))
 	requireRecords(1, "The records of gateway-1 cannot be read, because it does not answer.")
 	f.startGateway(1)
-	requireRecords(2, "")
+	requireRecords(2, "gateway-1 was down between 2027-01-06T22:00:00Z and 2027-01-06T22:01:00Z, so students who left then may lack "+
+		"their last minutes.")
+	later := Query{From: eveningStart.Add(2 * time.Minute), Until: eveningStart.Add(time.Hour)}
+	if gaps := f.getService(2).Summarize(t.Context(), &later).Gaps; len(gaps) > 0 {
+		t.Errorf("a later period has the gaps %q, expected none", gaps)
+	}
 	f.stopGateway(1)
 	requireValue(0, os.RemoveAll(f.getStorePath(1)))
 	f.startGateway(1)

@@ -72,7 +72,10 @@ export class QualityReporter {
     const sendLastReport = () => {
       clearTimeout(this.#timer);
       removeEventListener("pagehide", sendLastReport);
-      this.#sendReport().catch(() => {});
+      // The second attempt goes to the next gateway, if the page is still open.
+      this.#sendReport()
+        .catch(() => this.#sendReport())
+        .catch(() => {});
     };
     if (isShared && this.#intervalMs > CLASS_END_SPREAD_MS) {
       this.#timer = setTimeout(sendLastReport, CLASS_END_SPREAD_MS * Math.random());
