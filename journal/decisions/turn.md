@@ -34,9 +34,15 @@ TURN in every dial would cost the gateways four TLS connections for each of 400,
 
 A dead relay looks like a firewall. If its 8,000 viewers all fell back, the gateways would get 16,000 handshakes for nothing. So a relay's dial does not fall back while another connection is direct.
 
+## One allocation at a time
+
+An independent test found that a page opened 26 TLS connections to join, and 34 to 55 for a failover, because the participant dials another node every 200 ms while none answers. Once, with four pages on four busy CPUs, those handshakes starved each other for 14 s. Now only one dial at a time requests allocations, until it has one or 2 s have passed, and the others try direct paths meanwhile. That bounds the handshakes in progress, and not their total: on an idle path a join still made 17 connections, against 13 before (one run each, the page's own included). The overloaded case was not run again.
+
+The same test measured 0.03 to 0.9 s of silence for the death of either gateway, and 3.1 s when both were down for 3 s. After a gateway's restart both connections stay on the other one, whose silent death then cost 0.9 to 1.4 s. A session passed ten minutes with the refresh of its allocations.
+
 ## Measurements
 
-All are measured on a shared machine with a load average of 40 to 150, on three CPUs, between two network namespaces without added delay. The cluster had the manual's layout for IPv6 and port 443, with two gateways.
+All are measured on a shared machine with a load average of 40 to 150, on three CPUs, between two network namespaces without added delay. The cluster had the manual's layout for IPv6 and port 443, with two gateways. They precede the limit of one allocation at a time.
 
 ### Chromium 156, from the tap on Join to the first sound
 
@@ -77,6 +83,7 @@ The limit of 400 allocations for each CPU is extrapolated: 200 viewers take 40 t
 ## Next steps
 
 - Remember on the device that its network needs TURN, which would save the first second of later joins.
+- Move the standby back to a gateway that has restarted.
 - Count an allocation by its traffic, so that standbys and unused second allocations take less of the limit.
 - A firewall that passes STUN and then drops DTLS gets no fallback, because the dial has an answer.
 - A proxy that decrypts TLS needs a carrier over WebSocket.

@@ -5,12 +5,12 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
-import { type AddressInfo, connect } from "node:net";
+import { type AddressInfo, connect, createServer as createTcpServer } from "node:net";
 import { pipeline } from "node:stream";
 import { type TestContext, test } from "node:test";
-import { selectTurnUrls, TURN_DELAY_MS } from "../src/lib/turn";
+import { ALLOCATION_TIMEOUT_MS, selectTurnUrls, TURN_DELAY_MS } from "../src/lib/turn";
 import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
-import { binary, type Cluster, startCluster } from "./support/cluster";
+import { binary, type Cluster, runInScope, type Scope, startCluster } from "./support/cluster";
 import { publishGatewayUrl } from "./support/gateways";
 import { createCertificate, DOMAIN, openLobbyAt } from "./support/https";
 import { Fixture, type Person } from "./support/person";
@@ -37,7 +37,7 @@ function readRelayedSizes(cluster: Cluster): Promise<number[]> {
 }
 
 /** Restarts the gateways of `cluster` with names, the certificate and TURN. Returns their processes. */
-async function restartGateways(t: TestContext, cluster: Cluster, certificatePath: string, keyPath: string) {
+async function restartGateways(scope: Scope, cluster: Cluster, certificatePath: string, keyPath: string) {
   const config = readFileSync(cluster.config, "utf8").replace(
     /^( +)name: (gateway-\d)$/gm,
     `$&\n$1public_url: https://$2.${DOMAIN}\n$1tls_certificate: ${certificatePath}\n$1tls_key: ${keyPath}`,
@@ -50,7 +50,11 @@ async function restartGateways(t: TestContext, cluster: Cluster, certificatePath
     GATEWAY_NAMES.map(async (name) => {
       await waitUntil(`${name} has stopped`, async () => (await requestReadiness(name)) === undefined);
       const gateway = spawn(binary, ["node", name, "--config", cluster.config], { stdio: "ignore" });
-      t.after(() => gateway.kill("SIGKILL"));
+      const exit = once(gateway, "exit");
+      scope.after(() => {
+        gateway.kill("SIGKILL");
+        return exit;
+      });
       await waitUntil(`${name} is ready`, async () => (await requestReadiness(name))?.ok);
       return gateway;
     }),
@@ -58,7 +62,7 @@ async function restartGateways(t: TestContext, cluster: Cluster, certificatePath
 }
 
 /** Starts a proxy that tunnels only TLS, and only to port 443 of the gateways' names. Returns its address. */
-async function startProxy(t: TestContext, cluster: Cluster): Promise<string> {
+async function startProxy(scope: Scope, cluster: Cluster): Promise<string> {
   const proxy = createServer((_, response) => response.writeHead(403).end());
   proxy.on("connect", ({ url }, socket) => {
     socket.on("error", () => {});
@@ -73,7 +77,7 @@ async function startProxy(t: TestContext, cluster: Cluster): Promise<string> {
     });
   });
   await once(proxy.listen(0, "127.0.0.1"), "listening");
-  t.after(() => proxy.close());
+  scope.after(() => proxy.close());
   return `127.0.0.1:${(proxy.address() as AddressInfo).port}`;
 }
 
@@ -86,17 +90,17 @@ async function waitUntilNewSound(person: Person): Promise<void> {
 
 const options = { ...browserTestOptions, ...(isFirefox && { skip: "it needs Chromium's flags" }) };
 
-test("a school that passes only TLS to the academy's domain", options, async (t) => {
-  const cluster = await startCluster(t, []);
+async function attendFromSchool(t: TestContext, scope: Scope): Promise<void> {
+  const cluster = await startCluster(scope, []);
   const { certificatePath, keyPath, trustFlag } = createCertificate(cluster.directory);
-  const gateways = await restartGateways(t, cluster, certificatePath, keyPath);
+  const gateways = await restartGateways(scope, cluster, certificatePath, keyPath);
   const extraArgs = [
     trustFlag,
-    `--proxy-server=${await startProxy(t, cluster)}`,
+    `--proxy-server=${await startProxy(scope, cluster)}`,
     "--proxy-bypass-list=<-loopback>",
     "--webrtc-ip-handling-policy=disable_non_proxied_udp",
   ];
-  const browser = await launchBrowser(t, { extraArgs });
+  const browser = await launchBrowser(scope, { extraArgs });
   const enterClass = async (user: string, probeOptions: object) => {
     const url = `https://gateway-1.${DOMAIN}/#token=${cluster.issueToken("student", user, user)}`;
     const person = await openLobbyAt(browser, url, probeOptions);
@@ -130,7 +134,12 @@ test("a school that passes only TLS to the academy's domain", options, async (t)
     await student.click("#accept");
     await student.waitUntilText("#phase", "On stage");
   });
-});
+}
+
+// The scope cleans up in reverse order, so the restarted gateways have exited before the cluster's directory is removed.
+test("a school that passes only TLS to the academy's domain", options, (t) =>
+  runInScope((scope) => attendFromSchool(t, scope)),
+);
 
 test("a student with a direct path uses no TURN server for relays that have failed", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t, []);
@@ -155,6 +164,42 @@ test("a student with a direct path uses no TURN server for relays that have fail
     await student.page.waitForTimeout(3 * TURN_DELAY_MS);
   });
   assert.deepEqual([...new Set(await serverCounts.jsonValue())], [0]);
+});
+
+test("a page whose TURN server is slow requests one allocation at a time", browserTestOptions, async (t) => {
+  const silentServer = createTcpServer((socket) => socket.on("error", () => {}).resume());
+  await once(silentServer.listen(0, "127.0.0.1"), "listening");
+  t.after(() => silentServer.close());
+  const fixture = await Fixture.start(t, []);
+  const student = await fixture.openLobby("student", "student", { isUnobserved: true });
+  await student.page.route("**/v1/join", async (route) => {
+    const turnUrl = `turn:127.0.0.1:${(silentServer.address() as AddressInfo).port}?transport=tcp`;
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), turn_urls: [turnUrl] } });
+  });
+  const intervalsMs = await student.page.evaluateHandle(() => {
+    const intervalsMs: number[] = [];
+    let previous: { connection: RTCPeerConnection; timeMs: number } | undefined;
+    const { prototype } = RTCPeerConnection;
+    const setLocal: () => Promise<void> = prototype.setLocalDescription;
+    const setRemote: (description: RTCSessionDescriptionInit) => Promise<void> = prototype.setRemoteDescription;
+    prototype.setLocalDescription = function () {
+      if (this.getConfiguration().iceServers?.length) {
+        if (previous?.connection.signalingState === "stable") intervalsMs.push(performance.now() - previous.timeMs);
+        previous = { connection: this, timeMs: performance.now() };
+      }
+      return setLocal.call(this);
+    };
+    // Without a candidate, a dial gets no answer, as behind a firewall.
+    prototype.setRemoteDescription = function ({ type, sdp = "" }: RTCSessionDescriptionInit) {
+      return setRemote.call(this, { type, sdp: sdp.replace(/^a=(candidate|end-of-candidates).*\r?\n/gm, "") });
+    };
+    return intervalsMs;
+  });
+  await student.click("#join");
+  await waitUntil("three dials have used TURN", async () => (await intervalsMs.jsonValue()).length >= 2);
+  // Without the limit, the dials follow each other after 200 ms.
+  for (const intervalMs of await intervalsMs.jsonValue())
+    assert.ok(intervalMs > ALLOCATION_TIMEOUT_MS / 2, `${intervalMs} ms`);
 });
 
 test("a standby prefers another TURN server than the active connection", () => {

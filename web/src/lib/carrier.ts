@@ -5,7 +5,7 @@
 
 import type { Command, TransformOptions } from "../shared/messages";
 import { buildAnswer, type Credentials, type Endpoint } from "./sdp";
-import { isDirect, selectTurnUrls, TURN_DELAY_MS } from "./turn";
+import { isDirect, selectTurnUrls, TURN_DELAY_MS, waitForAllocation } from "./turn";
 
 /**
  * Chromium stops checking an unanswered UDP path after 15 s, and reports no failure while its TCP connection is pending.
@@ -44,8 +44,11 @@ interface Entry {
   offer: Promise<string>;
   /** The TURN server that the connection prefers, unless it has none or has found a direct path. */
   turnUrl: string | undefined;
-  /** Replaces a direct dial that has no answer by one that also uses TURN, and reports whether it has. */
-  fallBackToTurn?: () => boolean;
+  /** Is set for a direct dial that may use TURN. It replaces the dial by one that does. */
+  redialWithTurn?: () => void;
+  /** Is set once the dial has been direct for long enough. */
+  isDueForTurn?: boolean;
+  rtpSenderCount: number;
 }
 
 /** Owns the peer connections of one session, and the certificate and audio clock that they share. */
@@ -63,6 +66,11 @@ export class Carrier {
   /** Set from a dial's fallback to TURN until a connection finds a direct path. Dials then use TURN from their start. */
   #needsTurn = false;
   #turnFailureCount = 0;
+  /**
+   * The one dial that is getting its TURN allocations. The participant dials a further node every 200 ms while none answers, and the
+   * TLS handshakes of all those dials together would starve a slow phone or a busy gateway.
+   */
+  #allocatingEntry: Entry | undefined;
 
   constructor(worker: Worker, certificate: RTCCertificate, audioContext: AudioContext, listener: CarrierListener) {
     this.#worker = worker;
@@ -103,10 +111,11 @@ export class Carrier {
   close(connectionId: number): void {
     this.setFrameSupply(connectionId, false);
     const entry = this.#connections.get(connectionId);
-    if (entry?.turnUrl !== undefined && entry.answerDeadlineMs !== Infinity) this.#turnFailureCount++;
     entry?.connection.close();
     entry?.destination.stream.getAudioTracks()[0]?.stop();
     this.#connections.delete(connectionId);
+    // The participant often closes several dials together, and none of those should start TURN.
+    if (entry !== undefined && entry === this.#allocatingEntry) setTimeout(() => this.#finishAllocation(entry));
   }
 
   /** Fails the dials that no node has answered in time. The caller polls, because a hidden tab's timers are throttled. */
@@ -137,17 +146,39 @@ export class Carrier {
     });
     await Promise.all([entry.connection.setRemoteDescription({ type: "answer", sdp }), checking]);
     if (entry.turnUrl !== undefined || this.turnUrls.length === 0) return;
-    entry.fallBackToTurn = () => {
-      if (this.#connections.get(connectionId) !== entry || entry.answerDeadlineMs === Infinity) return false;
-      // Beside a direct connection, a silent relay has failed, and its thousands of viewers must not all turn to the gateways. A core
-      // has few clients, and a firewall can block its port alone.
-      if (rtpSenderCount === 1 && this.#hasDirectConnection()) return false;
-      this.#needsTurn = true;
+    entry.redialWithTurn = () => {
       this.close(connectionId);
       void this.dial(connectionId, endpoint, { ...credentials, isNodeActive: false }, rtpSenderCount);
-      return true;
     };
-    setTimeout(entry.fallBackToTurn, TURN_DELAY_MS);
+    setTimeout(() => this.#requestTurn(entry), this.#needsTurn ? 0 : TURN_DELAY_MS);
+  }
+
+  /** Makes the direct dial of `entry` a candidate for the next TURN allocation, and reports whether it is one. */
+  #requestTurn(entry: Entry): boolean {
+    entry.isDueForTurn = true;
+    const isWaiting = this.#isWaitingForTurn(entry);
+    this.#startNextAllocation();
+    return isWaiting;
+  }
+
+  #isWaitingForTurn({ isDueForTurn, redialWithTurn, answerDeadlineMs, rtpSenderCount }: Entry): boolean {
+    if (!isDueForTurn || redialWithTurn === undefined || answerDeadlineMs === Infinity) return false;
+    // Beside a direct connection, a silent relay has failed, and its thousands of viewers must not all turn to the gateways. A core
+    // has few clients, and a firewall can block its port alone.
+    return rtpSenderCount > 1 || !this.#hasDirectConnection();
+  }
+
+  #startNextAllocation(): void {
+    const next = [...this.#connections.values()].find((entry) => this.#isWaitingForTurn(entry));
+    if (this.#allocatingEntry !== undefined || next === undefined) return;
+    this.#needsTurn = true;
+    next.redialWithTurn?.();
+  }
+
+  #finishAllocation(entry: Entry): void {
+    if (entry !== this.#allocatingEntry) return;
+    this.#allocatingEntry = undefined;
+    this.#startNextAllocation();
   }
 
   #hasDirectConnection(): boolean {
@@ -157,7 +188,7 @@ export class Carrier {
   }
 
   #selectIceServers({ ticket, password }: Credentials): RTCIceServer[] {
-    if (!this.#needsTurn) return [];
+    if (!this.#needsTurn || this.#allocatingEntry !== undefined) return [];
     const preferredUrls = Array.from(this.#connections.values(), ({ turnUrl }) => turnUrl);
     const selectedUrls = selectTurnUrls(this.turnUrls, preferredUrls, this.#turnFailureCount);
     return selectedUrls.map((urls) => ({ urls, username: ticket, credential: password }));
@@ -188,8 +219,16 @@ export class Carrier {
       answerDeadlineMs: Infinity,
       offer: Promise.resolve(""),
       turnUrl: iceServers[0]?.urls.toString(),
+      rtpSenderCount,
     };
     this.#connections.set(connectionId, entry);
+    if (entry.turnUrl !== undefined) {
+      this.#allocatingEntry = entry;
+      void waitForAllocation(connection).then((isAllocated) => {
+        if (!isAllocated) this.#turnFailureCount++;
+        this.#finishAllocation(entry);
+      });
+    }
     connection.oniceconnectionstatechange = () => {
       if (connection.iceConnectionState !== "connected") return;
       entry.answerDeadlineMs = Infinity;
@@ -201,7 +240,7 @@ export class Carrier {
         entry.answerDeadlineMs = Infinity;
         this.listener.handleOpen(connectionId);
         void this.#checkPath(entry);
-      } else if (connection.connectionState === "failed" && !entry.fallBackToTurn?.()) {
+      } else if (connection.connectionState === "failed" && !this.#requestTurn(entry)) {
         this.#fail(connectionId, "ICE or DTLS failed");
       }
     };

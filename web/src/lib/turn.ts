@@ -6,6 +6,23 @@
  */
 export const TURN_DELAY_MS = 1000;
 
+/** Bounds the time for which a dial without an allocation delays the next dial's. */
+export const ALLOCATION_TIMEOUT_MS = 2000;
+/** After its allocation, a dial gets this long for the node's answer, which usually makes further dials unnecessary. */
+const ANSWER_DELAY_MS = 200;
+
+/** Resolves with true shortly after `connection` has got a TURN allocation, and with false if it has none in time. */
+export function waitForAllocation(connection: RTCPeerConnection): Promise<boolean> {
+  return new Promise((resolve) => {
+    const timerId = setTimeout(resolve, ALLOCATION_TIMEOUT_MS, false);
+    connection.addEventListener("icecandidate", ({ candidate }) => {
+      if (!candidate?.candidate.includes(" typ relay")) return;
+      clearTimeout(timerId);
+      setTimeout(resolve, ANSWER_DELAY_MS, true);
+    });
+  });
+}
+
 /** Resolves with whether the selected path of `connection` avoids every TURN server. */
 export async function isDirect(connection: RTCPeerConnection): Promise<boolean> {
   const report = await connection.getStats().catch(() => undefined);
@@ -21,7 +38,7 @@ export async function isDirect(connection: RTCPeerConnection): Promise<boolean> 
 /**
  * Returns the two servers of `urls` that a new connection tries at once, the preferred one first, so that a dead or full server costs no
  * time. `preferredUrls` has the preferred server of each other connection. A standby therefore avoids the server of the active
- * connection, and survives its failure. `failureCount` is the number of dials through TURN that have failed, and rotates the second.
+ * connection, and survives its failure. `failureCount` is the number of dials that have got no allocation, and rotates the second.
  */
 export function selectTurnUrls(urls: string[], preferredUrls: (string | undefined)[], failureCount: number): string[] {
   const [nearest, ...others] = urls;
