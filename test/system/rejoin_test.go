@@ -31,7 +31,7 @@ func TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		body, join := requireValue(io.ReadAll(request.Body)), &api.Request{}
 		request.Body = io.NopCloser(bytes.NewReader(body))
-		if json.Unmarshal(body, join) == nil {
+		if request.URL.Path == api.JoinPath && json.Unmarshal(body, join) == nil {
 			lastRequest.Store(join)
 		}
 		proxy.ServeHTTP(w, request)

@@ -18,6 +18,10 @@ import (
 type udpBlocker struct{ t *testing.T }
 
 func (b udpBlocker) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path != api.JoinPath {
+		// A student's last quality report can follow the end of the test.
+		return http.DefaultTransport.RoundTrip(request)
+	}
 	response := requireValue(http.DefaultTransport.RoundTrip(request))
 	defer response.Body.Close()
 	var reply api.Reply
