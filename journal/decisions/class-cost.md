@@ -30,7 +30,7 @@ the 20 viewers' logic 3, and the recorder's hashes and writes 3. Floor control's
   A memory-mapped file was not built, because a stalled or full disk would then stop the media loop with a page fault.
 - **Only due classes advance.** A publisher's frame is only forwarded.
 - **The tree follows the audience.** A gateway's first 32 viewers of a class sit on two hubs. The count is of admissions, so many rejoins also move a small class to edges.
-- **Strokes of several classes share Raft rounds,** for up to 20 ms. They keep their position among the urgent proposals, because a teacher's next request can depend on a stroke.
+- **Strokes of several classes share Raft rounds,** for up to 20 ms. They still precede the students' batches of their round.
 - **A recorder** gets a send every 40 ms, allocates each segment and each read once, and has the relays' minimum heap growth. Cores have that too, and huge pages.
 
 ## Each change by itself
@@ -50,6 +50,11 @@ The host's speed varied by a fifth, so each figure is the role's CPU time divide
 
 So batching saves the cores 19%, the backlog 10%, huge pages about 6% and the due classes 3%. The tree saves the relays 22%. The recorder's allocations saved 17% of it in one pair on a shared Xeon.
 With these changes a further class took 91, 91 and 79 millicores, against 120, 123 and 111 for the release in alternating runs. That is 0.74, which missed the target, so the strokes' rounds followed.
+
+## Results
+
+The stage's delay has not changed. Over nine simulated seeds of `stage.yaml` with three cores and 14 viewers, the median between clean links went from 130 to 124 ms, and no other median moved by over 4 ms.
+Over nine seeds of `node-faults.yaml`, the clean audience's p99 went from 520 to 527 ms.
 
 ## What failed
 

@@ -39,7 +39,7 @@ func (g *group) handleProposal(now timeline.Instant, from link.Address, kind flo
 			return
 		}
 	}
-	// A client's unnumbered requests can depend on each other, so a paced one keeps its position among the urgent ones.
+	// A paced stroke waits for its round, but then precedes the students' batches in it.
 	g.addProposal(now, from, getRoundInterval(kind), kind != floor.MessageDeferredProposal, proposal)
 }
 
