@@ -59,6 +59,8 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
 		{bugID: "K59", path: directory + "teacher-behind-policer.yaml", metric: "teacher_video_on_time"},
+		{bugID: "K59", path: directory + "handoffs-on-varying-links.yaml", metric: "student_video_on_time"},
+		{bugID: "K59", path: "../../../scenarios/narrow-stage.yaml", metric: "teacher_video_on_time"},
 		{bugID: "K131", path: directory + "only-an-unlisted-relay-reaches-a-core.yaml", metric: "path_recovery_violations"},
 		{bugID: "K142", path: directory + "drift-after-a-broken-blackout.yaml", metric: "voice_drift_p99"},
 		{bugID: "K450", path: directory + "teacher-fails-over-in-long-stalls.yaml", metric: "repeated_teacher_failovers"},
