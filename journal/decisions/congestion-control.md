@@ -208,11 +208,19 @@ An independent, model-run test then spread the 50 students over 16 workers, whic
 | A prefix's baselines stand still while it has any evidence | 98.84 | 0.88 to 1.96 |
 | And another sender's bound counts as a known bottleneck | 100 | 0.84 to 0.87 |
 
+Three seeds were too few. Of 16 others, four still failed, with loads up to 1.98. The students who escaped had no bounded parent, and shared their worker only with students whose baselines held the congestion.
+A small group now takes the lowest foreign bound of any member, and reports it in turn. Those 16 seeds then had 0.73 to 0.91, and 16 new ones 0.75 to 0.97, but for one with 1.14. With 24 relays the load fell from 1.3 to 0.85.
+A student can thus limit up to eleven connections of the same prefix that have loss or are new, so that bound is at least 300 kbit/s.
+
+On real processes, `shared-link.yaml` had 99.986, 100 and 99.999% of the audio on seeds 8301 to 8303, at loads of 0.88, 0.89 and 0.85. The school's video was frozen for 5.7, 5.4 and 8.8% of the time (measured).
+`BenchmarkViewerTick` did not change beyond its noise with the byte window and the standing bound: five alternating pairs on a busy machine had ratios of 0.79 to 1.02.
+
 ## What remains
 
-- **A student who is alone at a worker gives it no evidence.** With 50 students on 24 relays the load is 1.3, and on 64 workers over 3 (`school-on-many-relays.yaml`). That is how a large class spreads a school.
+- **A student who is alone at a worker gives it no evidence.** With 50 students on 64 workers the load is 2.0 to 2.4 (`school-on-many-relays.yaml`). That is how a large class spreads a school.
   Letting one path count as a group, when it had both a standing queue and 10 points more loss than its baseline, left the load at 2.1 to 2.8. The students fail over during the collapse, and each new connection takes the
   congestion for its baseline. Placement could keep a prefix on one or two relays, which is the case that passes. Otherwise the client must keep the baseline.
+- Behind a policer, 50 students' video is frozen for 7 to 38% of a run of 30 s, and 20% in the mean of 16 seeds. The table above was measured over 40 s.
 - If most viewers of one prefix share a bottleneck, the others of that prefix are limited with them.
 - Loss that hits a whole group at once without being congestion, such as that of a faulty switch, stops its video for some seconds, until
   the baselines have absorbed it.

@@ -302,4 +302,8 @@ Copies 10 ms apart counted as independent, and the teacher's overdue frames got 
 | The teacher's overdue frames always get copies | 99.54 | 99.65 | 99.22 | 92.0 |
 | **Both, with 60 ms** | 99.96 | 99.66 | 99.54 | 92.4 |
 
-On the reference links, the same class changed within its noise, for 0.7% more bytes on bad links. The gaps are still missed.
+On the reference links, the same class changed within its noise, for 0.7% more bytes on bad links. The gaps are still missed in that class.
+
+On narrow links the further copies displaced video: over 200 seeds of `narrow-stage.yaml`, the teacher's frozen time on fair links rose from 1.5 to 2.3%. So the rule applies only to wide links.
+The suite of `varying-links.yaml` on seeds 30001 to 30012 then fails three rows: T5 with 99.89% (clean from bad) and 99.16% (bad from fair), and T6's gaps on narrow, fair links with 96.7%.
+A bad speaker's video at clean viewers, which had regressed to 84.4% on time and 11.2% frozen, has 92.9% and 5.9%.

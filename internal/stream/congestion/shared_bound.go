@@ -8,6 +8,8 @@ const (
 	// The other sender's bottleneck may be its own egress. So its bound is ignored once the path has had maxUnmarkedCount periods
 	// in a row below minMarkRate, which is longer than a group takes from one congested period to the next.
 	maxUnmarkedCount, minMarkRate = 30, 0.1
+	// A prefix with over maxSmallGroupSize members, standbys included, has enough evidence of its own.
+	maxSmallGroupSize = 12
 
 	// fairCapacity carries the low audio layer and the teacher's lowest video layer. Of a bound beyond it, video uses only
 	// surplusShare, so that everybody behind a bottleneck has a picture before anybody has a better one.
@@ -39,6 +41,26 @@ func (b *sharedBounds) getBound() Rate {
 		return b.own
 	}
 	return foreign
+}
+
+// spreadForeignBound limits the members of a small prefix that have no bound yet by the lowest foreign bound of any member. They report
+// that to further senders. It grows at each step, so it ends with its origin. It is at least fairCapacity, because one student's
+// report must not take the picture from the others.
+func (g *group) spreadForeignBound() {
+	if len(g.members) > maxSmallGroupSize {
+		return
+	}
+	bound := Rate(maxCapacity)
+	for _, member := range g.members {
+		if foreign := member.path.shared.foreign; foreign > 0 {
+			bound = min(bound, max(foreignBoundRatio*foreign, fairCapacity))
+		}
+	}
+	for _, member := range g.members {
+		if bound < maxCapacity && member.bound == 0 && member.path.shared.unmarkedCount < maxUnmarkedCount {
+			member.bound = bound
+		}
+	}
 }
 
 func (e *Estimator) updateSharedBound(now timeline.Instant) {

@@ -106,6 +106,7 @@ func (s *Sharing) Advance(now timeline.Instant) {
 	for _, g := range s.prefixes {
 		if len(g.members) > 1 || g.level > 0 {
 			g.finishPeriod(now, g.members, prefixScope)
+			g.spreadForeignBound()
 		}
 	}
 	// The congestion of one school is no evidence against the other viewers.

@@ -176,6 +176,28 @@ func TestBoundFromAnotherSenderLapsesOnlyOnAPathWithoutMarks(t *testing.T) {
 	}
 }
 
+func TestOneMembersForeignBoundLimitsOnlyASmallGroupWithMarks(t *testing.T) {
+	for name, test := range map[string]struct {
+		count     int
+		lossRate  float64
+		isLimited bool
+	}{"small": {3, 0.3, true}, "small and clean": {3, 0, false}, "large": {40, 0.3, false}} {
+		m := newSharingModel(1)
+		viewers := m.addViewers(test.count, 1, test.lossRate, false)
+		m.runFor(20 * time.Second)
+		viewers[0].path.SetForeignBound(m.now, Kbps)
+		m.runFor(time.Second)
+		if path := &viewers[1].path; path.IsShared() != test.isLimited || path.GetCapacity() < fairCapacity {
+			t.Errorf("%s: the other member is limited: %t, to %.0f kbit/s; expected %t, and at least 300",
+				name, path.IsShared(), path.GetCapacity()/Kbps, test.isLimited)
+		}
+		viewers[0].path.SetForeignBound(m.now, 0)
+		if m.runFor(time.Second); countLimited(viewers) > 0 {
+			t.Errorf("%s: %d members are limited after the bound has ended, expected 0", name, countLimited(viewers))
+		}
+	}
+}
+
 func TestRemovedMembersLeaveNothingBehind(t *testing.T) {
 	m := newSharingModel(1)
 	for prefix := range uint32(5) {
