@@ -60,6 +60,8 @@ Earlier joins with the demo teacher took 1.5 to 3.7 s. The slow ones, and a "gap
 
 With the tone, the longest silence after the relaying gateway was killed (3 runs) or stopped (2) was one hop of the probe, 20 to 21 ms, as before the fault. A relay's death behind TURN gave the same (2). The probe does not tell concealed audio from real. A promotion took 2.2 and 2.5 s from the raised hand.
 
+With one allocation at a time, four further joins took 1.43 to 1.51 s, and three further faults of the gateway gave no silence. A teacher behind the TLS firewall was live after 2.5 s, and a student behind it heard and saw that teacher. Firefox, a real phone and a path with a long round trip were not tried.
+
 ### The size of a write
 
 Go clients went through `turnserver/tunnel` and a `tbf` queue of 200 ms. The step is from 3 Mbit/s to 250 kbit/s for 4 s, twice. CPU time is the gateway's for each viewer-second at 1.3 Mbit/s, with 100 viewers and their standbys. Each cell has one figure for each run.
