@@ -59,3 +59,8 @@ and the audit of the hand queue had 199,988 samples without an error.
 less of the teacher's audio on fair and poor links: 0.006 and 0.010% against 0.025 and 0.026. Neither was traced.
 
 **Media.** Eight slow machines had 80% of the missed audio. On the machines that kept time, the video of speakers on poor and bad links was frozen for 18 and 25% of the time at clean listeners.
+
+## Questions for run 2
+
+1. Does T22 hold once the gateways have machines of their own, and a leader on a busy host hands over?
+2. What does the peak evening show on the same machines, with the traces of the slowest viewers?
