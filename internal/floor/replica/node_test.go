@@ -88,7 +88,8 @@ func TestStrokesOfSeveralClassesShareRoundsAndKeepTheirOrder(t *testing.T) {
 	invitation := teachers[0].requireAccepted(newInvite("student"))
 	maxLatency := 2*(raftRound+syncLatency) + time.Millisecond
 	if !stroke.isCompleted || stroke.answer.Index >= invitation.answer.Index || invitation.latency > maxLatency {
-		t.Errorf("the stroke has the answer %+v, and the next invitation %+v after %v", stroke.answer, invitation.answer, invitation.latency)
+		t.Errorf("the stroke has the answer %+v, and the next invitation %+v after %v",
+			stroke.answer, invitation.answer, invitation.latency)
 	}
 }
 

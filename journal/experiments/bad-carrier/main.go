@@ -37,7 +37,7 @@ var (
 	binary       = flag.String("binary", "bin/classroom", "the classroom executable")
 	directory    = flag.String("directory", "", "a new directory for the cluster")
 	studentCount = flag.Int("students", 4, "the students of each subnet")
-	impairment   = flag.String("rule", "meta l4proto udp numgen random mod 100 < 25 drop", "an nftables rule for what the bad subnet receives")
+	impairment   = flag.String("rule", "meta l4proto udp numgen random mod 100 < 25 drop", "an nftables rule for the bad subnet's input")
 	delay        = flag.Duration("delay", 2*time.Minute, "the time after which the impairment starts")
 	gatewayURL   = flag.String("gateway", "", "internal: run the students whose tokens are the arguments")
 )
@@ -135,7 +135,8 @@ func main() {
 	requireValue(0, os.WriteFile(filepath.Join(*directory, "answer"), []byte(carriers[badIndex]+"\n"), 0o600))
 	time.AfterFunc(*delay, func() {
 		runScript(ctx, fmt.Sprintf(`nsenter --net --target %d nft 'add table ip faults
-			add chain ip faults input { type filter hook input priority 0; }; add rule ip faults input %s'`, processIDs[badIndex], *impairment))
+			add chain ip faults input { type filter hook input priority 0; }
+			add rule ip faults input %s'`, processIDs[badIndex], *impairment))
 	})
 	<-ctx.Done()
 }
