@@ -82,15 +82,6 @@ export class AudioGraph {
     await Promise.all(this.#contexts.map((context) => context.resume()));
   }
 
-  /** Runs `upstreamContext` only while the carrier needs frames or the recorders run. A listener needs it for a tenth of the time. */
-  updateUpstream(needsFrames: boolean): void {
-    const context = this.upstreamContext;
-    const isNeeded = needsFrames || this.#isRecording;
-    if (context === this.context || isNeeded === (context.state === "running")) return;
-    // It rejects only if the context has closed.
-    (isNeeded ? context.resume() : context.suspend()).catch(() => {});
-  }
-
   /** After a failed attempt, `resume` alone takes the device for open and does nothing. */
   #reopenOutput(): void {
     if (this.context.state !== "suspended") return;

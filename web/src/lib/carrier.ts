@@ -28,8 +28,6 @@ export function hasEncodedTransforms(): boolean {
 export interface CarrierListener {
   /** The node has answered a connectivity check. */
   handleAnswer?(connectionId: number): void;
-  /** A connection needs frames, so the AudioContext must run. */
-  handleFrameDemand?(): void;
   handleOpen(connectionId: number): void;
   handleClose(connectionId: number, reason: string): void;
 }
@@ -96,15 +94,8 @@ export class Carrier {
     const entry = this.#connections.get(connectionId);
     if (entry === undefined || entry.isSupplying === isSupplying) return;
     entry.isSupplying = isSupplying;
-    if (isSupplying) {
-      this.#silence.connect(entry.destination);
-      this.listener.handleFrameDemand?.();
-    } else this.#silence.disconnect(entry.destination);
-  }
-
-  /** Reports whether any connection is taking frames. */
-  needsFrames(): boolean {
-    return [...this.#connections.values()].some(({ isSupplying }) => isSupplying);
+    if (isSupplying) this.#silence.connect(entry.destination);
+    else this.#silence.disconnect(entry.destination);
   }
 
   /** Releases a connection without notifying the listener. */

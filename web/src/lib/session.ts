@@ -412,7 +412,6 @@ export class Session {
         break;
       case "status":
         this.#pollAudioOutput();
-        this.#audio.updateUpstream(this.#carrier.needsFrames());
         this.#carrier.expireDials();
         break;
       case "ended":

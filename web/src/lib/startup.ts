@@ -37,7 +37,6 @@ class Preparation {
     this.carrier = Promise.all([start.certificate, start.worker]).then(([{ certificate }, worker]) => {
       return new Carrier(worker, certificate, this.audio.upstreamContext, {
         handleAnswer: (connectionId) => postCommand(worker, { type: "handleAnswer", connectionId }),
-        handleFrameDemand: () => this.audio.updateUpstream(true),
         handleOpen: (connectionId) => postCommand(worker, { type: "handleOpen", connectionId }),
         handleClose: (connectionId) => postCommand(worker, { type: "handleClose", connectionId }),
       });
