@@ -18,7 +18,7 @@ disconnected a student after 17 s, and a restarted one silenced a teacher until 
 Only the last was built. The arguments against the others come from reading, not from measurements.
 
 The worker sends the backup's frames once 12 of them have arrived without one of the primary. It counts frames and not time, so a
-stall of the whole machine selects nothing.
+stall of the whole machine selects nothing. A burst counts as one frame, because a stalled worker can read one port's queue first.
 
 ## Results
 
@@ -32,8 +32,24 @@ All **measured** once, on a shared machine, with the scripts that found the faul
 | A watch-only page changes from Wi-Fi to cellular | Over 20 s of silence | 6.1 s |
 | A WHIP encoder restarts on its UDP port | 14 s to connect | 0.2 s |
 
+## Costs
+
+Both **measured** on three CPUs of a shared machine. Deleting `AudioContext.prototype.sinkId` gives a page one context.
+
+- A listener's browser needs about 5 points of a core more: 35-38% against 27-38%, in four alternating runs of 10 s.
+- With five pages on those CPUs (`make bench-browser ARGS=sharedLink`), all students sometimes hear one gap. The table has each run's
+  longest. The remaining gap of 70 ms is not traced, and the machine's load differed between the rows.
+
+| Page | Longest gap in ms |
+|---|---|
+| At 35f0f1e9 | 90 and 100, each at one student only |
+| One context | 10, 10, 10 |
+| Two contexts, counting each frame of a burst | 40, 160, 70, 10, and 110-280 in four earlier runs |
+| Two contexts, counting a burst as one frame | 70, 20, 10, 10 |
+
 ## Wrong guesses
 
+- Suspending the second context while the carrier had spare frames saved nothing measurable (32-38% against 27-30%), and was removed.
 - `resume()` after the context's `error` event seemed enough, and passed the script, which restarts the server at once. If the
   device is still absent, that attempt fails, and every later `resume()` does nothing. `suspend()` must precede it.
 - Closing a stalled WHEP session at once is simpler. But the link can have expired, and then only the old session can recover. So

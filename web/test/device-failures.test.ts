@@ -40,6 +40,16 @@ test("the backup recorder fills the primary's pause, and no capture time repeats
   );
 });
 
+test("a stall of the worker loses none of the primary recorder's frames", () => {
+  const selector = new RecorderSelector();
+  selector.selectFrame(false, 20, 20);
+  selector.selectFrame(true, 20, 20);
+  const endTimesMs = Array.from({ length: 25 }, (_, index) => 40 + 20 * index);
+  const countSelected = (isBackup: boolean) =>
+    endTimesMs.filter((endTimeMs) => selector.selectFrame(isBackup, endTimeMs, 520) !== undefined).length;
+  assert.deepEqual([countSelected(true), countSelected(false)], [0, 25]);
+});
+
 test("an audio output that stops", { ...browserTestOptions, skip }, async (t) => {
   const fixture = await Fixture.start(t);
   const soundServer = await startSoundServer(t);

@@ -13,8 +13,9 @@ export const MAX_BACKUP_LEAD_FRAME_COUNT = 12;
 export class RecorderSelector {
   #primaryClock = new CaptureClock();
   readonly #backupClock = new CaptureClock();
-  /** The number of the backup's frames since the primary's last. */
+  /** The number of the backup's frames since the primary's last. A burst counts as one. */
   #backupLeadCount = 0;
+  #lastBackupArrivalMs = -Infinity;
   #lastBackupCaptureMs = -Infinity;
 
   /** Takes a frame that ends at `endTimeMs` of its context. Returns its local capture time, or undefined if it is not to be sent. */
@@ -25,7 +26,10 @@ export class RecorderSelector {
       this.#backupLeadCount = 0;
       return captureMs > this.#lastBackupCaptureMs ? captureMs : undefined;
     }
-    if (++this.#backupLeadCount <= MAX_BACKUP_LEAD_FRAME_COUNT) return undefined;
+    // After a stall of this thread, one port's queued frames can all precede the other's.
+    if (nowMs - this.#lastBackupArrivalMs >= FRAME_DURATION_MS / 4) this.#backupLeadCount++;
+    this.#lastBackupArrivalMs = nowMs;
+    if (this.#backupLeadCount <= MAX_BACKUP_LEAD_FRAME_COUNT) return undefined;
     // The primary's clock has paused, so its offset is unknown.
     this.#primaryClock = new CaptureClock();
     this.#lastBackupCaptureMs = captureMs;
