@@ -36,6 +36,7 @@ Decisions:
 
 - [The relay's hot path](decisions/relay-hot-path.md)
 - [Relays on shared CPUs](decisions/relay-density.md)
+- [A relay's cost at the evening's density](decisions/relay-evening-density.md)
 - [The length of a viewer's tick](decisions/tick-length.md)
 - [Fewer sends between nodes](decisions/node-link-pacing.md)
 - [Wake-ups, and the collapse under overload](decisions/wake-ups.md)
