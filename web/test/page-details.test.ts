@@ -117,7 +117,11 @@ test("details of the pages", browserTestOptions, async (t) => {
     // The gateway's list of running classes is refreshed once a second.
     await waitUntil("both ends have been settled, and the new lesson is listed", async () => {
       const { earlier, canceled, upcoming } = await (await cluster.requestAsAdmin("GET", "/v1/courses/maths")).json();
-      return earlier.length === 0 && canceled !== undefined && upcoming.some(({ name }: { name: string }) => name === "moved");
+      return (
+        earlier.length === 0 &&
+        canceled !== undefined &&
+        upcoming.some(({ name }: { name: string }) => name === "moved")
+      );
     });
     const claims = { course: "maths", role: "student", user: "student" };
     const { token } = await (await cluster.requestAsAdmin("POST", "/v1/tokens", claims)).json();

@@ -43,7 +43,7 @@ func (s *Service) ResolveViewerCode(ctx context.Context, request *http.Request) 
 			"no live student has the code %s, and a recorder has not listed the replays; repeat the request", code)
 	default:
 		return nil, httpapi.NewError(http.StatusNotFound, api.CodeNotFound,
-			"nobody in the attendance of class %q with ID %d has the code %s; check its digits, and try the ID of an earlier class with this name",
+			"nobody in the attendance of class %q with ID %d has the code %s; check it, or try the ID of an earlier class of that name",
 			record.Name, record.Route.ID, code)
 	}
 }
