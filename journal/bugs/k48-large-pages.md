@@ -99,3 +99,8 @@ takes about 50 s. Sending no video meanwhile lowered the frozen time only from 3
 **Cost.** A person decodes and encodes such a page once more. Ordinary fragments keep their size.
 
 **Tests.** `classtest/large_page_test.go`, `TestNewEventsPassAnUnacknowledgedOldOneOnlyUpToALimit`, and `overtaken-event.yaml` in `TestRegressionScenarios`.
+
+## Video beside a large page
+
+This was considered again, and nothing was built. The picture cannot simply start earlier, because no client may show a frame before the strokes that precede it.
+What could keep that promise is a coarse first version of the page, with every stroke but fewer points. With the low audio layer, the page of 900 KB already loads within 30 s.

@@ -213,6 +213,9 @@ A small group now takes the lowest foreign bound of any member, and reports it i
 A student can thus limit up to eleven connections of the same prefix that have loss or are new, so that bound is at least 300 kbit/s.
 
 On real processes, `shared-link.yaml` had 99.986, 100 and 99.999% of the audio on seeds 8301 to 8303, at loads of 0.88, 0.89 and 0.85. The school's video was frozen for 5.7, 5.4 and 8.8% of the time (measured).
+With the small groups' rule, seeds 8311 to 8313 had 99.979, 100 and 99.982%, loads of 0.86 to 0.88, and 14.0, 7.5 and 7.5% frozen. `relay-egress.yaml` had 99.995% at 0.79 on seed 8314.
+Four Chromium pages behind 600 kbit/s heard every syllable in the last run, with no gap over 10 ms. In three earlier runs on busier CPUs, all four had a gap of 110 to 280 ms, and some skipped a syllable.
+A build without these changes did so too, and e80586da did not in its one run. That was not traced.
 `BenchmarkViewerTick` did not change beyond its noise with the byte window and the standing bound: five alternating pairs on a busy machine had ratios of 0.79 to 1.02.
 
 ## What remains
@@ -221,6 +224,7 @@ On real processes, `shared-link.yaml` had 99.986, 100 and 99.999% of the audio o
   Letting one path count as a group, when it had both a standing queue and 10 points more loss than its baseline, left the load at 2.1 to 2.8. The students fail over during the collapse, and each new connection takes the
   congestion for its baseline. Placement could keep a prefix on one or two relays, which is the case that passes. Otherwise the client must keep the baseline.
 - Behind a policer, 50 students' video is frozen for 7 to 38% of a run of 30 s, and 20% in the mean of 16 seeds. The table above was measured over 40 s.
+- Only the case with a queue of 100 ms and one worker has a test of its frozen time. The others need pooled seeds too.
 - If most viewers of one prefix share a bottleneck, the others of that prefix are limited with them.
 - Loss that hits a whole group at once without being congestion, such as that of a faulty switch, stops its video for some seconds, until
   the baselines have absorbed it.

@@ -307,3 +307,6 @@ On the reference links, the same class changed within its noise, for 0.7% more b
 On narrow links the further copies displaced video: over 200 seeds of `narrow-stage.yaml`, the teacher's frozen time on fair links rose from 1.5 to 2.3%. So the rule applies only to wide links.
 The suite of `varying-links.yaml` on seeds 30001 to 30012 then fails three rows: T5 with 99.89% (clean from bad) and 99.16% (bad from fair), and T6's gaps on narrow, fair links with 96.7%.
 A bad speaker's video at clean viewers, which had regressed to 84.4% on time and 11.2% frozen, has 92.9% and 5.9%.
+
+On seeds from 30001, 24 of the 52 seeds of `handoff.yaml` and 120 of the 1,300 of `lossy-phones.yaml` failed no row. They left 18 and 48 rows insufficient.
+Their bad links got 2.66 and 2.14 bytes for each byte of media, and their clean ones 1.14 and 1.12.
