@@ -45,6 +45,7 @@ Decisions:
 - [The cost of a join](decisions/join-cost.md)
 - [Where the time goes in the peak evening](measurements/where-the-time-goes.md)
 - [The class of 250,000 on many machines](measurements/huge-class.md)
+- [The peak evening on many machines](measurements/peak-evening.md)
 - [The time of every other interface](measurements/interface-times.md)
 
 ## Overload and placement

@@ -129,8 +129,8 @@ equivalent under the new rules.
 
 ## Not done
 
-- **The run on many machines.** The question for it is whether T22 holds with real relays and with hosts that take CPUs away.
-- **T8 at full size on two more seeds,** and the overload run on a third.
+- **The four lost control connections** of [the run on many machines](../measurements/huge-class.md#run-2) are not traced.
+- **T8 at full size on three seeds.** On `0e2cd9b3`, seed 62251 passed, with a p99 of 114, 298, 390 and 426 ms from clean to bad links. Seed 62257 met T8 but failed comparisons of light viewers. Seed 62688 missed, with over 1,100 ms, on a host that withheld CPU time.
 - **Merging batches in relays or hubs.** No measurement called for it at T22. It is the only way to lower the cost of the sockets further.
 - **A reader that is 16 times slower** delays strokes by over a second at the start of a storm (simulated), because even one batch of each worker takes 360 ms.
 - **A slow majority or a narrow link between replicas** is bounded only by the 250 ms of uncommitted work, which a stroke can wait behind.

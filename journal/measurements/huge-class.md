@@ -64,3 +64,44 @@ less of the teacher's audio on fair and poor links: 0.006 and 0.010% against 0.0
 
 1. Does T22 hold once the gateways have machines of their own, and a leader on a busy host hands over?
 2. What does the peak evening show on the same machines, with the traces of the slowest viewers?
+
+## Run 2
+
+Measured once with seed 86302, on `93f178c0` with the earlier trigger of the bound on node links. It had 256 such machines, four of them for the gateways and recorders. The hosts took 0.8 CPUs at the median,
+2.3 on a tenth of the machines, and 5.6 on the worst. The generators of 163 machines were late. **The run failed 165 rows, and 31 on the 93 machines that kept time. No event, hand or answer was lost.**
+
+| Phase, in ms on clean / lossy links | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| Join, until the first audio | 139 | 313 / 908 | 480 / 1,603 | 1,265 / 2,454 | 7,680 / 8,100 |
+| Teacher's audio to the audience | 76 | 486 / 911 | 500 / 920 | 912 / 928 | Never |
+| Voice to the stage | 76 | 159 / 274 | 221 / 342 | 275 / 627 | Never |
+| Answer to a hand | 121 | 217 / 295 | 295 / 426 | 675 / 804 | 3,267 / 5,269 |
+| Answer to a quiz | 121 | 221 / 317 | 295 / 444 | 525 / 734 | 2,509 / 4,086 |
+| Answer to a stroke or stage change | 121 | 287 / 396 | 417 / 537 | 598 / 1,212 | 2,692 / 2,120 |
+
+| Role | CPUs running | Computing | In the kernel | Queued for a CPU |
+|---|---|---|---|---|
+| 456 relays | 181.5 | 109.1 | 72.4 | 111.6 |
+| 24 cores | 6.8 | 3.3 | 3.5 | 2.6 |
+| 12 floor nodes | 5.0 | 2.6 | 2.4 | 3.3 |
+| 6 gateways | 3.0 | 2.1 | 0.9 | 3.3 |
+| 2 recorders | 1.0 | 0.6 | 0.4 | 0.8 |
+| Generators; proxies | 285; 20 | 196; 7 | 89; 13 | 205; 42 |
+
+Relays took 561 µs for each viewer-second, against 706 in run 1 on other hosts. The two runs did not alternate, so this is no measured gain.
+
+| T22, until the first fault | Result |
+|---|---|
+| Relay in to relay out, 373,972 requests | The median is at most 200 ms and the p99 at most 400. 0.35% took over 500 ms |
+| Growth of the strokes' p99 | None in the class itself. The figure for other classes, -589 ms, says nothing, because stalls inflated its baseline |
+| Elections | None, and three handovers. One slow node got its groups back after the backoff of 60 s, and handed them over again |
+| Lost control connections | **4, against a limit of 0.** They were not traced |
+
+**So T22 is missed by those four connections.** The students' own times miss too: T8's p99 of hands is 675 ms on clean links, and it also fails on the machines that kept time.
+
+**Two safety rows failed.** 2,145 events were overdue, all on machines with late generators. One epoch changed needlessly, which was not traced.
+
+**Media.** The teacher's audio was on time for 99.887% on clean links. 99% of the misses coincide with a stall of the students' own machine, and two machines had 55% of them. On the machines that kept time,
+it was 99.999, 99.994, 99.991 and 99.989% from clean to bad links, and video on clean links was frozen for 0.27% against the whole run's 1.9%. Those machines also failed `clock_error`.
+
+[The peak evening](peak-evening.md) ran on the same machines.
