@@ -53,6 +53,7 @@ Decisions:
 Decisions:
 
 - [One overload controller](decisions/overload-controller.md)
+- [A full relay must not answer congestion with more load](decisions/full-relay-feedback.md)
 - [Overload control](decisions/overload.md). Its rules are **superseded** by [overload-controller.md](decisions/overload-controller.md).
 - [Full relays](decisions/full-relays.md)
 - [The admission of handshakes](decisions/handshake-admission.md)

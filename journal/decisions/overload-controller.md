@@ -1,5 +1,7 @@
 # One overload controller
 
+[A later entry](full-relay-feedback.md) changes the minimal service's tick and the rules for handshakes, and has newer results.
+
 ## Problem
 
 At four times the viewers that it could give video, a relay of `35f0f1e9` served 530 listeners where audio for 2,560 would have fitted. Two relays at 80% of their capacity

@@ -37,7 +37,9 @@ Measured once each with `experiments/most-cores-lost.yaml`: 72 relays, four clas
 | Peak memory, MB | 75 / 110 | 102 / 110 |
 
 The rest are to floor nodes, gateways and cores, so their number does not grow with the relays. With delays between the regions, the harness's proxy ran out of descriptors with either code.
-It has not yet run with 1,000 nodes.
+
+`thousand-nodes.yaml` then ran once with its 1,002 processes on 32 CPUs, without delays between the regions, and with one more fault that stopped 10 of the 11 remaining cores (seed 64401, measured 14 s later).
+The 60 relays with media held 42 control connections at the median and 45 at most, and the 910 idle ones 24. That meets T29 (d). A gateway held up to 1,995.
 
 **Limits.** A hub probes at most 256 nodes for a class, and any further one is a lead. A lead reaches a viewer up to 200 ms later than before, for the two further levels.
 

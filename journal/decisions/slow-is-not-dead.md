@@ -22,6 +22,11 @@ TCP retransmits after about 0.2, 0.6 and 1.4 s, so this delays only the recovery
 
 The first version timed every keepalive as a reminder. That gave a new connection only 700 ms, while its peer can still be verifying the certificate.
 
+**A peer whose kernel answers.** In a run with 400,000 viewers, one starved machine lost 1,127 control connections in 14 s, and each cost it a handshake.
+A successor helps only if TCP is backing off, so the sender now dials at once only if `TCP_INFO` shows a retransmission timeout. Otherwise it holds its messages as before, and waits another 5 s.
+That limit exists for TCP proxies, which acknowledge for a peer that they may have lost. The harness's proxy is one, so only a unit test with a socket filter covers the immediate dial.
+The gain is not measured at scale. In that run the machine's own network had stalled too, so some of those dials would still occur.
+
 ## Stalls of a parent
 
 A primary counted as dead after 100 ms of silence at a core, or 200 ms at a relay, if another parent was heard meanwhile. When all nodes stall, that
@@ -40,6 +45,14 @@ In `gray-failures.yaml` the teacher's failovers fell from 34 to at most 1 in 30 
 The first version tolerated only a primary that was *late*. A primary can count as down before that, so 1 of 24 simulated seeds had a second failover, and 1 of 3 runs on real processes had three.
 The wait now counts from when the primary became unusable for any reason. With that, 12 simulated seeds and the failed seed on real processes had at most one. The cause in the real run was not traced.
 
+With every stall at T29's limit of 400 ms, 4 of 10 simulated seeds still had a second change of cores, for two reasons:
+
+- The new primary stalled 220 to 240 ms after the failover, before the old one had recovered, so there was no history yet. A failover could count as a possible stall for 600 ms.
+- A core that does not hear its stalled peers reports a worse path for over 200 ms, and the teacher *moved*. Moves could wait as long as failovers.
+
+`experiments/stalls-after-a-failover.patch` does both, and 20 of 20 seeds then had at most one change. It is **not applied,** so K450 stays open: with it, the `reroute` case of
+`TestFailoverScenariosMeetEveryLimitInTheirOwnRun` freezes 1.10% of clean video, where 1% is allowed. Limiting the patch to the teacher may avoid that.
+
 ## On real processes
 
 `gray-failures.yaml` with 75 viewers, on three shared CPUs. Seed 9102 ran before and after that correction. No run lost a control connection or elected a leader during the stalls, by the nodes' logs.
@@ -50,3 +63,7 @@ The wait now counts from when the primary became unusable for any reason. With t
 | 9102 | 24 of 24 | 1,129 ms | **3** |
 | 9103 | 25 of 25 | 1,064 ms | At most 1 |
 | 9102, corrected | 24 of 24 | 608 ms | 1 |
+
+With the file's 240 viewers on five CPUs, and the wait for a slow peer, the seeds 64311 to 64313 passed. All of the 78 to 81 viewers left the lossy relay, the longest freezes were 813, 1,117 and 1,709 ms,
+and no teacher failed over twice. By the logs, no control connection was lost before the end, and one shard of one run had one election during the stalls.
+`slow-floor-leader.yaml` passed with the seeds 64331 to 64333.
