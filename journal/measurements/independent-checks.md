@@ -90,7 +90,7 @@ Chromium played a continuous tone behind a proxy that passed only TLS, with two 
 | Both gateways are down for 3 s | 3.1 s |
 | One gateway stops without closing its connections | 0.7 to 1.4 s in four trials. **14 s in a fifth,** until that gateway resumed |
 
-In the fifth trial, four pages shared four busy CPUs, and the gateways logged about 190 aborted TLS handshakes in 8 s. One page opens 26 TLS connections to join, and 34 to 55 for a failover.
+In the fifth trial, four pages shared four busy CPUs, and the gateways logged 153 aborted TLS handshakes in 8 s. One page opens 26 TLS connections to join, and 34 to 55 for a failover.
 After a gateway has been down, both connections of a page stay on the other one. Two further pages played for 18 minutes, which covers the refresh of their allocations.
 
 ## Restreaming
