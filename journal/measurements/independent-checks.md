@@ -22,6 +22,8 @@ so each run says whether its own timers were late. *Simulated* marks virtual tim
 | `erase-after-restore-keeps-voice` | It reads the recording of the earlier ID | The same |
 | `restore-repeats-lesson` | It adds up the recordings of both IDs | `TestRestoreRecordsNoPartOfALessonTwice`, which is new and was never seen to fail |
 
+The 56 shortest scripts passed again on `718a8b38`, after the gateway's split.
+
 The tests of K146, K269, K289, K336, K349, K353, K355, K360, K365, K368, K369, K371, K379, K382, K383, K385 and K387 pass, and none of these is a known issue any more.
 
 ## Stores and backups of every release
@@ -31,6 +33,7 @@ From format 2 on it also had a slide, a quiz with answers and a question. `e8058
 
 All 18 had every stroke, the slide and the ban, and the stores had the hands. From format 2 on, the ended class's attendance was identical to the release's own.
 Format 1 stored no visits, and its report says so. After a restore, the successor's list of bans shows the ID in place of the name. Recordings were not part of this check.
+Formats 1, 5, 8 and 9 gave the same result on `718a8b38`.
 
 ## Floor control
 
@@ -40,7 +43,13 @@ Format 1 stored no visits, and its report says so. After a restore, the successo
 | Writes and hands resume within 3 s (T11) | The same run | Within 1.3 s |
 | T11, T12, T13 and T15 also hold just after stalls have lengthened the timeouts | Simulated, three seeds each | Held |
 | The promises of [`promises`](../../promises/README.md) under stalls, slow CPUs, partitions and lost quorums | Seeds 7101 and 7102, three minutes each | Every safety rule held. Seed 7101 was inconclusive for five rules about time. Seed 7102 failed `teacher-video`, which is K451 |
+| The same under faults of cores, relays and regions, with batches between cores (`718a8b38`) | Seed 7103, twice | The first run shared its CPUs with the whole test suite, and was inconclusive, with writes of up to 10 s. The second had no late timer, lasted two minutes, and all 36 rules held |
 | One class's storm delays no other class, and the throughput holds at three times the load | Not checked, because four CPUs cannot saturate a leader | |
+
+The first run of seed 7103 showed two faults of the check itself, which are open:
+
+- It failed `quizzes` without a leak. A joiner applied the recount of an earlier, revealed quiz before its page of prompts had arrived, and `workload/callbacks.go` compares with that page.
+- The nodes run at a lower priority than the check, so they can starve while its timers are on time. Seed 7104 failed `hand-latency` under the same load (14 of 242), and was not called inconclusive. It was not repeated.
 
 ## Links
 
@@ -49,9 +58,9 @@ All rows are simulated, with three seeds unless they say otherwise.
 | Promise | Check | Result |
 |---|---|---|
 | T27 with queues of 20 ms to 1 s, among 500 other viewers, with slides and a storm, and through a relay's death | Six scenarios with one worker for each relay | Held |
-| T27 wherever the students are served | 200 students on 32 workers; 50 on 16 workers, on 8 relays and on 24 | **Failed** on `e80586da`: 97.5 to 99.1% of the audio, and 1.2 to 2.0 times the link. `fb1076ac` fixes the first three by its author's runs. The last is under K55 |
+| T27 wherever the students are served | 200 students on 32 workers; 50 on 16 workers, on 8 relays and on 24 | **Failed** on `e80586da`: 97.5 to 99.1% of the audio, and 1.2 to 2.0 times the link. `fb1076ac` fixes the first three by its author's runs. `b6ffc1d7` does so for the last |
 | T30 at other caps and queues | Six caps, with queues of 50 ms to 2 s, and eight viewers a class | 97.1 to over 99% of the frames on `e80586da`. The loss appears to be a fixed time at each join. It was not measured again after `cec08956` |
-| Loss between nodes does not cost the upper layers | Loss on all links from the cores, without a cap, two seeds | **Failed** on `f0de5bc9`. The best layer was served for 19% of the time at 20% loss (98% before), and for 73% after 2 s of 40% loss (99% before) |
+| Loss between nodes does not cost the upper layers | Loss on all links from the cores, without a cap, two seeds | **Failed** on `f0de5bc9`. The best layer was served for 19% of the time at 20% loss (98% before), and for 73% after 2 s of 40% loss (99% before). With `2034a73a`, two new seeds give 99% and 97% |
 | The low audio layer is intelligible, and a real encoder follows the uplink | Not checked | |
 
 ## Overload
@@ -73,6 +82,7 @@ One relay had a cgroup's quota of 0.05 to 0.1 CPUs. That exaggerates its fixed c
 ## The swarm
 
 599 of the seeds 710000 to 710599 passed on `e80586da`, and 198 of 720000 to 720199 at intensity 6 on `0e2cd9b3`.
+All 300 from 730000 on passed at intensity 3 on `718a8b38`.
 
 - Seed 710448 fails `quiz_answer_errors`. Both relays of a student cannot reach floor control, the client dials no third, and the answer is stored as late. That is the documented rule, but the checker has no excuse for it.
 - Seed 720139 fails the same row while floor control's region is cut off and the hubs restart. It was not traced.
@@ -93,21 +103,32 @@ Chromium played a continuous tone behind a proxy that passed only TLS, with two 
 In the fifth trial, four pages shared four busy CPUs, and the gateways logged 153 aborted TLS handshakes in 8 s. One page opens 26 TLS connections to join, and 34 to 55 for a failover.
 After a gateway has been down, both connections of a page stay on the other one. Two further pages played for 18 minutes, which covers the refresh of their allocations.
 
+`0cf9de79` makes a page request one allocation at a time. With it, seven trials of a stopped gateway cost 0.6 to 0.8 s, and a failover took 15 to 17 connections. Three pages ran, on CPUs that were less busy than in the fifth trial.
+
 ## Restreaming
 
 A course ban held on all three gateways, for class, course and session tokens, later lessons, recordings and notes (`a09525c9`). It was made while the directory's leader was stopped,
 and outlasted a gateway's restart without a quorum, a restore and an erasure. Viewer codes resolved during and after a class.
-A banned student who was connected to a class stayed in it when that class was moved into the course. The code on the page, WHEP and downloads were not checked.
+A banned student who was connected to a class stayed in it when that class was moved into the course, which the manual now says. The code on the page, WHEP and downloads were not checked.
 
 ## Quality records
 
 `experiments/bad-carrier` dropped 8% of the UDP packets of one of four subnets, which it chose at random (`1eee5ec7`). The answer was written down from one screenshot of the operator's page,
 and was right. That is one trial. The page also named the carrier's city and one relay, with half of the carrier's share of poor minutes.
 
-A dead gateway and a lost disk were marked as gaps, and an erasure and a deletion reached a gateway that had been down. If a class ends while a gateway is down and its clients know no other, their last minutes are lost without a mark.
+A dead gateway and a lost disk were marked as gaps, and an erasure and a deletion reached a gateway that had been down. If a class ends while a gateway is down and its clients know no other, their last minutes are lost.
+That had no mark until `4c956c90`, which was not tried again.
 
 ## Changed tests
 
-The review read the diff of every changed or deleted test, scenario and checker since `e80586da`. For the tests that the gateway's split moved, a script compared each function's numbers, comparisons and assertions instead.
+The review read the diff of every changed or deleted test, scenario and checker from `e80586da` to `2178f88b`. For the tests that the gateway's split moved, a script compared each function's numbers, comparisons and assertions instead.
 One change was weaker, and was replaced before it landed: it dropped the limit of 2 s for waiting students at 20% loss, and let them take a minute to connect.
+These three remain weaker in some respect:
+
+| Test | What it no longer asserts |
+|---|---|
+| `TestMinimalServiceGivesNewStudentsOnBadLinksTheirAudio` | The audio of a student's first 3 s. Its limit for the next 5 s fell from 0.7 to 0.4% |
+| `TestStudentsBehindAFullLineKeepTheTeachersAudio` | The frozen time with a queue of 1 s, a policer or eight workers. Another test pools it for a queue of 100 ms. Those limits were new, and T27's are unchanged |
+| `TestRandomFloorFaultsLoseAndReorderNothing` | T11's 500 ms for hands in each run. One hand on a bad link took 527 ms, and the test now pools eight seeds of 24 viewers instead of judging four of eight. The pool of eight viewers would still miss, by that one hand of 92. The safety rows are stricter |
+
 The review did not cover new test files, the moved helpers of the gateway's tests, or whether a new test fails without its change.
