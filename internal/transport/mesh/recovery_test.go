@@ -10,17 +10,22 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-func TestSilentConnectionResumesWithoutAHandshake(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t)
-	receiver := c.startReceiver(anyPort)
-	var pause sync.RWMutex
-	sender := c.startSender(startProxy(t, receiver.GetAddress(), func(int) bool {
+// startPausablePair returns two connected nodes, between which a proxy forwards nothing while pause is locked.
+func (c *testCluster) startPausablePair() (sender, receiver *testNode, pause *sync.RWMutex) {
+	receiver, pause = c.startReceiver(anyPort), new(sync.RWMutex)
+	sender = c.startSender(startProxy(c.t, receiver.GetAddress(), func(int) bool {
 		pause.RLock()
 		defer pause.RUnlock()
 		return false
 	}))
-	sendUntilDelivered(t, sender, receiver, "before")
+	sendUntilDelivered(c.t, sender, receiver, "before")
+	return sender, receiver, pause
+}
+
+func TestSilentConnectionResumesWithoutAHandshake(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	sender, receiver, pause := c.startPausablePair()
 	// No successor can complete a handshake at this address.
 	sender.SetPeers(map[link.NodeID]netip.AddrPort{2: c.blackHole})
 	disconnectionCount := sender.GetStats().Disconnections

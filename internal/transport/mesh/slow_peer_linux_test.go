@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"net"
-	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -13,14 +12,7 @@ import (
 func TestPeerThatOnlyItsKernelAnswersIsNotDialedAgain(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	receiver := c.startReceiver(anyPort)
-	var pause sync.RWMutex
-	sender := c.startSender(startProxy(t, receiver.GetAddress(), func(int) bool {
-		pause.RLock()
-		defer pause.RUnlock()
-		return false
-	}))
-	sendUntilDelivered(t, sender, receiver, "before")
+	sender, receiver, pause := c.startPausablePair()
 	before := sender.GetStats()
 	pause.Lock()
 	waitUntil(t, "the connection is silent, and a message expires in the queue", func() bool {
