@@ -85,7 +85,7 @@ One relay had a cgroup's quota of 0.05 to 0.1 CPUs. That exaggerates its fixed c
 All 300 from 730000 on passed at intensity 3 on `718a8b38`.
 
 - Seed 710448 fails `quiz_answer_errors`. Both relays of a student cannot reach floor control, the client dials no third, and the answer is stored as late. That is the documented rule, but the checker has no excuse for it.
-- Seed 720139 fails the same row while floor control's region is cut off and the hubs restart. It was not traced.
+- Seed 720139 fails the same row while floor control's region is cut off and the hubs restart. The student is outside that region, so it is probably the same gap of the checker (K453).
 - Seed 720022 fails T19, and its shrunk scenario fails equally on `35f0f1e9`. It looks like K131.
 
 ## TURN

@@ -65,6 +65,8 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K142", path: directory + "drift-after-a-broken-blackout.yaml", metric: "voice_drift_p99"},
 		{bugID: "K450", path: directory + "teacher-fails-over-in-long-stalls.yaml", metric: "repeated_teacher_failovers"},
 		{bugID: "K451", path: directory + "video-freezes-in-long-stalls.yaml", metric: "teacher_video_frozen"},
+		{bugID: "K452", path: directory + "inbound-partition-after-full-disks.yaml", metric: "writes_resumed_max"},
+		{bugID: "K453", path: directory + "late-answer-behind-partition.yaml", metric: "quiz_answer_errors"},
 	} {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
 			t.Parallel()
