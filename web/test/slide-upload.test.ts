@@ -177,7 +177,8 @@ test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
     });
     await teacher.waitUntilText("#phase", "Live");
     await waitUntilUploaded();
-    assert.equal(await teacher.readText(".page-label"), `Page 4 of ${pageCount + 1}`);
+    // The gateway's reply ends the upload, and can precede the event that adds the page.
+    await teacher.waitUntilText(".page-label", `Page 4 of ${pageCount + 1}`);
     assert.equal(canClearPage, false);
   });
 
