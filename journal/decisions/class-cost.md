@@ -71,7 +71,7 @@ Over nine seeds of `node-faults.yaml`, the clean audience's p99 went from 520 to
 | The bytes of two viewers in 8 s | 9 of 200 | 16 of 200 | That test of the suite's logic no longer depends on the row |
 | Video beside slides on a narrow link | 0 of 60 start times | 1 of 30 | A real fault: the next slide's reserved rate overfilled the link. With its fix, no freeze exceeds 360 ms |
 | `video-after-heavy-loss.yaml` | 0 of 100 | 1 of 100 | Not fixed. The client still reports 50% loss 11 s after the loss has ended, and a move to another relay then stops its video. The test's seed passes since the simulator keeps most viewers on edges |
-| `relays-with-lossy-input.yaml`: viewers whose audio does not converge | 0 in 250 seeds | 7 in 380, over three earlier versions | **Not explained.** The traced viewer lost single frames at a relay with an MTU of 300 and 24% loss. |
+| `relays-with-lossy-input.yaml`: viewers whose audio does not converge | 0 in 250 seeds | 2 in 120, and 7 in 380 with earlier versions | **Not explained.** Two traced viewers lost single frames at a relay with an MTU of 300 and 24% loss. Without the batches, one of them stays there too and stalls for up to 889 ms, just within the limit. The test's eight seeds failed with two earlier versions, and pass with this one |
 
 ## What stands in the way
 
