@@ -3,7 +3,7 @@
 **Problem.** In release `35f0f1e9`, each further recorded class of 20 students took 0.12 CPUs, and over half of that at its cores. T17 (d) asks for 0.7 of it.
 
 **Method.** `make bench-class` runs 10 and 30 such classes, and divides the difference of the servers' CPU time by 20. Its scenarios also run on the release.
-The figures below use the same scenarios, but read the scheduler's counters for 12 s after the joins, which leaves out the start.
+The figures for single changes read the scheduler's counters for 12 s after the joins, which leaves out the start.
 
 ## What a class sends
 
@@ -52,6 +52,19 @@ So batching saves the cores 19%, the backlog 10%, huge pages about 6% and the du
 With these changes a further class took 91, 91 and 79 millicores, against 120, 123 and 111 for the release in alternating runs. That is 0.74, which missed the target, so the strokes' rounds followed.
 
 ## Results
+
+Measured on 32 EPYC CPUs, in three pairs on new seeds that alternated with the release. The two scenarios of `make bench-class` ran side by side on separate CPUs, beside `bench.yaml` and the joins. All twelve runs passed.
+
+| Millicores for a further class | Cores | Relays | Floor | Recorder | All | Seconds that the host withheld |
+|---|---|---|---|---|---|---|
+| `35f0f1e9` | 56, 55, 59 | 24, 22, 25 | 14, 14, 14 | 13, 14, 15 | 107, 106, 114 | 93, 83, 143 |
+| With all changes | 34, 32, 30 | 16, 14, 14 | 8, 8, 8 | 14, 14, 11 | **73, 68, 64** | 194, 8, 13 |
+
+The ratios are 0.68, 0.65 and 0.56, and a quieter host favors the last two. The strokes' shared rounds took the floor nodes from 11 to 14 down to 8. The relays' figure includes their own changes since the release.
+The recorder's cost for a further class has hardly changed.
+
+`bench.yaml` with 1,400 viewers, cut to 36 s without its fault, took 47.5, 38.8 and 37.2 CPU seconds, against the release's 45.5, 41.8 and 47.6. The first pair was inconclusive on both sides. The other two runs each failed one row,
+`stage_audio_on_time` and `student_video_frozen`, where the release passed. Those rows depend on a few speakers, and were not traced.
 
 The stage's delay has not changed. Over nine simulated seeds of `stage.yaml` with three cores and 14 viewers, the median between clean links went from 130 to 124 ms, and no other median moved by over 4 ms.
 Over nine seeds of `node-faults.yaml`, the clean audience's p99 went from 520 to 527 ms.

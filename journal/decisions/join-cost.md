@@ -26,6 +26,17 @@ Only gateways verify a session token, and only nodes with the whole ticket key i
 In a run of 400,000 viewers, a gateway whose host took most of its CPU time logged 13,705 handshakes that ended in EOF. A gateway now peeks at the socket before the key exchange, and skips a client that has closed.
 That has a unit test, but its effect on such an overload was not measured.
 
+## Results
+
+Measured on 32 EPYC CPUs, in three alternating pairs with waves of 8 s, beside other benchmarks.
+
+| | Release, µs | Now | Release, p99 in ms | Now |
+|---|---|---|---|---|
+| Shared connections, 2,200 a second | 501, 515, 524 | 456, 423, 476 | 88, 153, 71 | 53, 26, 93 |
+| Own connections, 1,100 a second | 1,188, 1,151, 1,201 | 1,055, 1,033, 1,016 | 18, 78, 151 | 146, 39, 25 |
+
+**Both aims are missed.** The CPU time is 0.89 and 0.87 of the release's, and the p99 does not differ beyond its noise. The changes were not measured one by one.
+
 ## What stands in the way
 
 **Half is out of reach with the standard library.** Its HTTP server, its JSON coding and one Ed25519 verification alone take over half of the release's time.
