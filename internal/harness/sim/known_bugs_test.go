@@ -75,3 +75,22 @@ func TestKnownMisses(t *testing.T) {
 		})
 	}
 }
+
+// These scenarios miss on about one seed in 100. After a change of timing, search 300 seeds before you call a bug fixed.
+func TestKnownMissesOfRareSeeds(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		bugID, path, metric string
+		seed                uint64
+	}{
+		{bugID: "K454", path: "testdata/relays-with-lossy-input.yaml", metric: "unconverged_audio", seed: 61100154},
+		{bugID: "K455", path: "testdata/regressions/video-after-heavy-loss.yaml", metric: "converged_video", seed: 30007410},
+	} {
+		t.Run(test.bugID, func(t *testing.T) {
+			t.Parallel()
+			loaded := loadPlan(t, test.path).Scenario
+			loaded.Seed = test.seed
+			knownbug.ExpectFailure(t, test.bugID, findMiss(t, loaded, 1, test.metric))
+		})
+	}
+}
