@@ -160,8 +160,11 @@ test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
     await teacher.page.fill("#page-number", "4");
     await teacher.page.keyboard.press("Enter");
     await teacher.waitUntilText("#page", /^Page 4 /);
+    const reservedPageCount = Number((await teacher.readText(".page-label")).split(" ").at(-1));
     await teacher.reloadAndJoin();
     assert.match(await teacher.readText(".notice"), /missing or incomplete: first.pdf, second.pdf\./);
+    // After the join, the page deletes the one reserved page that the class has not been shown.
+    await teacher.waitUntilText(".page-label", `Page 4 of ${reservedPageCount - 1}`);
     await teacher.page.unroute(SLIDE_URL);
   });
 
